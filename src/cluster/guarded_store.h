@@ -44,6 +44,9 @@ class GuardedStore final : public Store {
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
+    return store_.ListNamesAnywhere(folder);
+  }
   std::optional<ObjectInfo> Stat(const std::string& url) override;
   std::optional<std::string> Get(const std::string& url) override;
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;

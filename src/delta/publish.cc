@@ -329,13 +329,23 @@ bool MayBeBehindCheckpoint(Store& store, const std::string& url, int64_t version
       });
 }
 
+// Keys for FOLDER/* may not look at the key FOLDER. In a bucket, no table could harm an object of that name.
+bool IsKnownAsFile(Store& store, const std::string& url) {
+  try {
+    return store.Stat(url).has_value();
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInput || !IsS3(url)) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
   return Parsing(url, [&] {
     auto state = Replay(store, url, Detail::kMetadata, {}, pool);
     if (!state) {
-      if (store.Stat(url)) {
+      if (IsKnownAsFile(store, url)) {
         throw Error(ErrorKind::kUsage, std::format("{} is a file, but the output is a Delta table", url),
                     "name a new or empty folder");
       }

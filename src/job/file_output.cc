@@ -102,9 +102,10 @@ class FileOutput : public Output {
   // The old file is read once the upload has begun, since from then on that fails if another job comes first.
   JobStatus Replace(const Outcome& outcome, int64_t now_us, bool is_repeat) const {
     JobStatus status = outcome.status();
-    auto upload = store_.StartUpload(url_);
     const std::string replaced = Version();
-    Footer old = ReadFooter();
+    auto upload = store_.StartUpload(url_);
+    auto object = store_.Stat(url_);
+    Footer old = FooterOf(object);
     if (std::ranges::count(old.jobs, Tag()) > 0) {
       SyncFile();
       return status;
@@ -113,6 +114,9 @@ class FileOutput : public Output {
       status.set_state(JobStatus::SUPERSEDED);
       return status;
     }
+    // The footer must be that of the version which the upload replaces.
+    if (object.value_or(ObjectInfo()).version != replaced)
+      throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
     if (status.report().has_empty_input() && HasRows()) throw EmptyInputError(plan_, status.report());
 
     old.jobs.insert(old.jobs.begin(), Tag());
@@ -231,8 +235,8 @@ class FileOutput : public Output {
   }
 
   // A damaged file names no job, and may be replaced. One that the store withholds may be a later job's.
-  std::shared_ptr<const arrow::KeyValueMetadata> ReadNotes() const {
-    for (auto object = store_.Stat(url_); object;) {
+  std::shared_ptr<const arrow::KeyValueMetadata> ReadNotes(std::optional<ObjectInfo>& object) const {
+    while (object) {
       ArrowFile file(store_, *object);
       try {
         return ReadNotesOfFooter(file)->key_value_metadata();
@@ -248,7 +252,13 @@ class FileOutput : public Output {
   }
 
   Footer ReadFooter() const {
-    const auto notes = ReadNotes();
+    auto object = store_.Stat(url_);
+    return FooterOf(object);
+  }
+
+  // If the file has been replaced meanwhile, `object` becomes the version that was read.
+  Footer FooterOf(std::optional<ObjectInfo>& object) const {
+    const auto notes = ReadNotes(object);
     // Earlier releases left no such notes, but a cluster's records have their claims.
     if (!notes || !notes->Contains(kJobsKey))
       return {.submitted_us = notes && KeepsRecords() ? ledger_.LatestClaim(url_) : 0};

@@ -123,27 +123,46 @@ class Walk {
 
   // Readers ignore names that start with a dot or an underscore, and all below them: they are `hidden`.
   void Visit(const std::string& path, bool is_link, bool hidden) {
+    if (is_link && hidden && !served_.MayRead(path)) return;
     if (is_link) served_.CheckRead(path);
     const auto status = StatusOf(path);
     if (!status) {
       if (!is_link || hidden) return;
-      // To skip it would silently drop rows.
-      throw Error(ErrorKind::kInput, std::format("{} is a link to nothing", path),
-                  "repair or remove the link");
+      posix::FailToFollow(path);  // To skip it would silently drop rows.
     }
     if (S_ISREG(status->st_mode) && !ancestors_.empty()) objects.push_back(Describe(path, *status));
-    const std::pair identity(status->st_dev, status->st_ino);
-    if (!S_ISDIR(status->st_mode) || !ancestors_.insert(identity).second) return;
-    for (const auto& [name, is_inner_link] : Entries(served_, path))
+    if (!S_ISDIR(status->st_mode)) return;
+    const fs::path real = is_link || ancestors_.empty() ? fs::path(FollowLinks(path))
+                                                        : ancestors_.back()->real / fs::path(path).filename();
+    if (!real.empty() && std::ranges::count(ancestors_, real, &Folder::real) > 0) return;
+    const Folder folder{real, {status->st_dev, status->st_ino}, Entries(served_, path)};
+    RequireNoHiddenCircle(path, folder);
+    ancestors_.push_back(&folder);
+    for (const auto& [name, is_inner_link] : folder.entries)
       Visit(fs::path(path) / name, is_inner_link, hidden || name.front() == '.' || name.front() == '_');
-    ancestors_.erase(identity);
+    ancestors_.pop_back();
   }
 
   std::vector<ObjectInfo> objects;
 
  private:
+  struct Folder {
+    fs::path real;
+    std::pair<dev_t, ino_t> numbers;  // They repeat among the volumes of one share.
+    std::map<std::string, bool> entries;
+  };
+
+  // A file server may follow links itself, and show them as folders.
+  void RequireNoHiddenCircle(const std::string& path, const Folder& folder) const {
+    for (const Folder* above : ancestors_) {
+      if (above->numbers != folder.numbers || above->entries != folder.entries) continue;
+      throw Error(ErrorKind::kInput, std::format("{} seems to lead back to a folder above it", path),
+                  "remove the link or the mount");
+    }
+  }
+
   const ServedRoots& served_;
-  std::set<std::pair<dev_t, ino_t>> ancestors_;
+  std::vector<const Folder*> ancestors_;
 };
 
 // A path may lead through folders that we cannot open, or on a file system with nothing to sync.

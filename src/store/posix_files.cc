@@ -13,14 +13,14 @@ namespace fs = std::filesystem;
 
 constexpr size_t kPieceBytes = 112 << 10;  // It stays in the CPU's cache, and needs no mapping of its own.
 
-void Fail(std::string_view action, const std::string& path, int code) {
+Error Failure(std::string_view action, const std::string& path, int code) {
   const std::string message =
       std::format("cannot {} {}: {}", action, path, std::generic_category().message(code));
   switch (code) {
     case EACCES:
     case EPERM:
     case EROFS:
-      throw Error(ErrorKind::kInput, message, "check the permissions of the path and of its folders");
+      return {ErrorKind::kInput, message, "check the permissions of the path and of its folders"};
     case EEXIST:
     case EFBIG:
     case EINVAL:
@@ -30,13 +30,19 @@ void Fail(std::string_view action, const std::string& path, int code) {
     case ENOSYS:
     case ENOTDIR:
     case ENOTSUP:
-      throw Error(ErrorKind::kInput, message, "check the path, and that its file system is a POSIX one");
+      return {ErrorKind::kInput, message, "check the path, and that its file system is a POSIX one"};
     case EDQUOT:
     case ENOSPC:
-      throw Error(ErrorKind::kUnavailable, message, "free some space there");
+      return {ErrorKind::kUnavailable, message, "free some space there"};
     default:
-      throw Error(ErrorKind::kUnavailable, message, "try again once the file system is healthy");
+      return {ErrorKind::kUnavailable, message, "try again once the file system is healthy"};
   }
+}
+
+void Fail(std::string_view action, const std::string& path, int code) { throw Failure(action, path, code); }
+
+void FailToFollow(const std::string& link) {
+  throw Error(ErrorKind::kInput, std::format("{} is a link to nothing", link), "repair or remove the link");
 }
 
 std::optional<struct stat> StatusOf(const std::string& path) {

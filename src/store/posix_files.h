@@ -12,13 +12,16 @@
 #include <span>
 #include <string>
 
+#include "base/error.h"
 #include "store/served_roots.h"
 
 namespace nearjoin::posix {
 
 inline bool IsMissing(int code) { return code == ENOENT || code == ENOTDIR; }
 
+Error Failure(std::string_view action, const std::string& path, int code);
 [[noreturn]] void Fail(std::string_view action, const std::string& path, int code = errno);
+[[noreturn]] void FailToFollow(const std::string& link);
 
 // Empty if the path is missing.
 std::optional<struct stat> StatusOf(const std::string& path);

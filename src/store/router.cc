@@ -31,6 +31,8 @@ class Schemes {
     return StoreFor(url);
   }
 
+  Store& Unconfined(const std::string& url) { return IsS3(url) ? StoreFor(url) : *all_files_; }
+
   uint64_t TimesOverloaded() const { return has_s3_ ? s3_->TimesOverloaded() : 0; }
 
  private:
@@ -49,6 +51,8 @@ class Schemes {
 
   ServedRoots served_;
   std::unique_ptr<Store> files_ = OpenFileStore(served_);
+  ServedRoots everything_{std::vector<std::string>()};
+  std::unique_ptr<Store> all_files_ = OpenFileStore(everything_);
   std::once_flag s3_opened_;
   std::unique_ptr<Store> s3_;
   std::atomic<bool> has_s3_ = false;
@@ -138,6 +142,9 @@ class RoutingStore final : public Store {
   std::vector<ObjectInfo> List(const std::string& folder) override { return Query(&Store::List, folder); }
   std::vector<std::string> ListNames(const std::string& folder) override {
     return Query(&Store::ListNames, folder);
+  }
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
+    return Call(&Schemes::Unconfined, folder, &Store::ListNames, folder);
   }
   std::optional<ObjectInfo> Stat(const std::string& url) override { return Query(&Store::Stat, url); }
   std::optional<std::string> Get(const std::string& url) override { return Query(&Store::Get, url); }

@@ -51,7 +51,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
       times_sent = 0;
       completes_upload = request->GetMethod() == Aws::Http::HttpMethod::HTTP_POST &&
                          request->GetQueryStringParameters().contains("uploadId");
-      return DoubtingResent(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter));
+      return DoubtingResent(DoubtingPage(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter)));
     }
     auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
     unsent->SetClientErrorType(Aws::Client::CoreErrors::MISSING_AUTHENTICATION_TOKEN);
@@ -60,6 +60,23 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
   }
 
  private:
+  static void Doubt(Aws::Http::HttpResponse& reply, const std::string& cause) {
+    reply.SetResponseCode(Aws::Http::HttpResponseCode::REQUEST_NOT_MADE);
+    reply.SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
+    reply.SetClientErrorMessage(cause);
+  }
+
+  // A proxy's web page may have status 200 and an ETag. The store confirms a put or a delete with no body.
+  static std::shared_ptr<Aws::Http::HttpResponse> DoubtingPage(
+      std::shared_ptr<Aws::Http::HttpResponse> reply) {
+    const auto method = reply->GetOriginatingRequest().GetMethod();
+    if ((method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_DELETE) &&
+        static_cast<int>(reply->GetResponseCode()) / 100 == 2 && reply->HasHeader("content-type") &&
+        reply->GetContentType().starts_with("text/html") && reply->GetResponseBody().tellp() > 0)
+      Doubt(*reply, "the reply is a web page");
+    return reply;
+  }
+
   // Curl sends a request again by itself if a connection that it had used before is cut. The first may still
   // arrive, so a refusal of the second must not pass for proof that nothing was written.
   static std::shared_ptr<Aws::Http::HttpResponse> DoubtingResent(
@@ -69,12 +86,8 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     const bool is_write =
         method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_POST;
     // A condition that has failed stops the first one too.
-    if (times_sent > 1 && is_write && status >= 300 && status != 412) {
-      reply->SetResponseCode(Aws::Http::HttpResponseCode::REQUEST_NOT_MADE);
-      reply->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
-      reply->SetClientErrorMessage(
-          std::format("the connection was cut, and the store then answered {}", status));
-    }
+    if (times_sent > 1 && is_write && status >= 300 && status != 412)
+      Doubt(*reply, std::format("the connection was cut, and the store then answered {}", status));
     return reply;
   }
 
@@ -203,6 +216,8 @@ Aws::S3::S3ClientConfiguration S3Configuration(const S3Settings& settings) {
   config.caFile = settings.ca_bundle;
   config.allowSystemProxy = settings.uses_proxy;
   config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
+  // What another address answers says nothing of the object.
+  config.followRedirects = Aws::Client::FollowRedirectsPolicy::NEVER;
   config.connectTimeoutMs = kConnectTimeoutMs;
   config.requestTimeoutMs = static_cast<long>(1000 * kSilentStoreSeconds);
   config.maxConnections = kMaxConnections;

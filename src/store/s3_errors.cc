@@ -24,7 +24,13 @@ bool IsExpiredToken(const S3Error& error) {
          (code == "InvalidAccessKeyId" && error.GetMessage().find("expired") != std::string::npos);
 }
 
+// As MinIO and Ceph say it.
+bool IsOverQuota(const S3Error& error) { return error.GetExceptionName().ends_with("QuotaExceeded"); }
+
+bool IsRedirect(const S3Error& error) { return StatusOf(error) / 100 == 3; }
+
 std::string HintFor(const S3Error& error) {
+  if (IsOverQuota(error)) return "free some space in the bucket, or raise its quota";
   if (IsCertificateFault(error)) return "set AWS_CA_BUNDLE to the certificate of the server's authority";
   if (IsExpiredToken(error)) return "renew the AWS credentials";
   if (error.GetErrorType() == Aws::S3::S3Errors::MISSING_AUTHENTICATION_TOKEN)
@@ -43,13 +49,15 @@ bool IsPassing(const S3Error& error) {
   if (IsCertificateFault(error) || status == 501) return false;
   // Such as a proxy's own page, while the server behind it is away.
   if (status == 404 && error.GetExceptionName().empty()) return true;
+  if (IsRedirect(error)) return error.GetExceptionName() != "PermanentRedirect";
   // The first three are bodies that were damaged on the way. NoSuchUpload follows a completion whose reply
   // was lost.
   static const std::set<std::string> kPassingCodes = {"BadDigest", "IncompleteBody",
                                                       "XAmzContentSHA256Mismatch", "NoSuchUpload"};
   // 409 is a race between conditional writes. A 200 comes with an error in its body, or with half a body.
   return error.ShouldRetry() || status < 300 || status == 409 || status >= 500 || IsSlowDown(error) ||
-         IsTimeout(error) || IsExpiredToken(error) || kPassingCodes.contains(error.GetExceptionName());
+         IsTimeout(error) || IsExpiredToken(error) || IsOverQuota(error) ||
+         kPassingCodes.contains(error.GetExceptionName());
 }
 
 bool IsSlowDown(const S3Error& error) {
@@ -65,8 +73,7 @@ bool IsTimeout(const S3Error& error) {
 
 std::string RegionNamedBy(const S3Error& error) {
   const auto region = error.GetResponseHeaders().find("x-amz-bucket-region");
-  if (region == error.GetResponseHeaders().end() || (StatusOf(error) != 301 && StatusOf(error) != 400))
-    return "";
+  if (region == error.GetResponseHeaders().end() || (!IsRedirect(error) && StatusOf(error) != 400)) return "";
   // It becomes part of a host's name.
   const bool is_label =
       region->second.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;

@@ -113,35 +113,25 @@ class S3Store final : public Store {
 
   std::optional<std::string> Get(const std::string& url) override {
     if (S3Location(url).key.empty()) return std::nullopt;
-    std::string bytes;
-    auto outcome = Find(retries_.WasOverloadedLately(), [&] {
-      bytes.clear();
-      return Download(
-          RequestFor<model::GetObjectRequest>(url),
-          [&](const HttpResponse& reply) {
-            if (!reply.HasHeader("content-length")) return;
-            const uint64_t size = std::strtoull(reply.GetHeader("content-length").c_str(), nullptr, 10);
-            bytes.reserve(std::min(size, kMaxPutBytes));
-          },
-          [&](std::string_view piece) { bytes += piece; });
-    });
-    if (IsAbsent(outcome, url)) return std::nullopt;
-    ResultOf(std::move(outcome), "read", url);
-    return bytes;
+    for (int round = 0; round < kRounds; ++round) {
+      DownloadPace pace(usual_pace_, url);
+      ObjectInfo object{.url = url};
+      std::string bytes;
+      auto outcome = Find(retries_.WasOverloadedLately(), [&] { return ReadStart(object, bytes, pace); });
+      if (IsAbsent(outcome, url)) return std::nullopt;
+      ResultOf(std::move(outcome), "read", url);
+      const size_t done = bytes.size();
+      bytes.resize(std::max(done, object.size));
+      if (ReadUnlessChanged(object, done, std::span(bytes).subspan(done), pace)) return bytes;
+    }
+    throw S3Failure("read", url, UnconvincingReply("it was replaced during each download"));
   }
 
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
     if (out.empty()) return;  // HTTP has no empty range.
-    if (offset + out.size() > object.size) throw ChangedError(object);
     DownloadPace pace(usual_pace_, object.url);
-    // A transfer that breaks off goes on from where it stopped, for as long as there is progress.
-    for (size_t done = 0; done < out.size();) {
-      const size_t done_before = done;
-      auto outcome = Find(/*doubt_absence=*/true, [&] { return ReadRest(object, offset, out, done, pace); });
-      if (IsMissing(outcome) || HasStatus(outcome, 412) || HasStatus(outcome, 416))
-        throw ChangedError(object);
-      if (done == done_before) ResultOf(std::move(outcome), "read", object.url);
-    }
+    if (offset + out.size() > object.size || !ReadUnlessChanged(object, offset, out, pace))
+      throw ChangedError(object);
   }
 
   void Put(const std::string& url, std::string_view bytes) override {
@@ -218,7 +208,8 @@ class S3Store final : public Store {
   }
 
   // A policy for FOLDER/* denies the key FOLDER, and may deny a key within it that has no object. A listing
-  // tells. If even that is denied, and only what lies below may be listed, the URL is a folder's.
+  // tells. If even that is denied, the URL is a folder's if something lies below it. Otherwise the denial
+  // stands.
   template <typename Outcome>
   bool IsAbsent(const Outcome& outcome, const std::string& url) {
     if (outcome.IsSuccess() || outcome.GetError().GetExceptionName() != "AccessDenied")
@@ -231,7 +222,7 @@ class S3Store final : public Store {
           model::ListObjectsV2Request().WithBucket(location.bucket).WithPrefix(prefix).WithMaxKeys(1));
       if (HasStatus(listing, 403)) continue;
       const auto page = ResultOf(std::move(listing), "list", url);
-      if (page.GetContents().empty()) return prefix != location.key || !page.GetIsTruncated();
+      if (page.GetContents().empty()) return prefix == location.key && !page.GetIsTruncated();
       return KeyIn(page, page.GetContents()[0].GetKey()) != location.key;
     }
     return false;
@@ -268,7 +259,49 @@ class S3Store final : public Store {
     return RequireETag(session_.Send(&S3Client::GetObject, request));
   }
 
-  // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`.
+  // Asks for a whole object. If only its start arrives, that is a success too, and `object` describes it.
+  model::GetObjectOutcome ReadStart(ObjectInfo& object, std::string& bytes, DownloadPace& pace) {
+    auto request = RequestFor<model::GetObjectRequest>(object.url);
+    bool may_go_on = true;
+    request.SetContinueRequestHandler([&](const auto*) { return may_go_on; });
+    // A request has two replies if the first names another region.
+    request.SetResponseStreamFactory([&] {
+      bytes.clear();
+      object.size = 0;
+      return Aws::New<ReplyBody>("nearjoin", [&](std::string_view piece) {
+        bytes += piece;
+        may_go_on = bytes.size() >= object.size || pace.MayGoOn(bytes.size(), deadline::Now());
+      });
+    });
+    request.SetHeadersReceivedEventHandler([&](const Aws::Http::HttpRequest*, const HttpResponse* reply) {
+      if (reply->GetResponseCode() != Aws::Http::HttpResponseCode::OK || !reply->HasHeader("etag") ||
+          !reply->HasHeader("content-length"))
+        return;
+      object.version = VersionOf(reply->GetHeader("etag"));
+      object.size = std::strtoull(reply->GetHeader("content-length").c_str(), nullptr, 10);
+      bytes.reserve(std::min(object.size, kMaxPutBytes));
+      pace.BeginRequest(object.size, deadline::Now());
+    });
+    auto outcome = RequireETag(session_.Send(&S3Client::GetObject, request));
+    if (!bytes.empty() && bytes.size() < object.size) return model::GetObjectResult();
+    return outcome;
+  }
+
+  // A transfer that breaks off goes on from where it stopped, for as long as there is progress.
+  bool ReadUnlessChanged(const ObjectInfo& object, uint64_t offset, std::span<char> out, DownloadPace& pace) {
+    for (size_t done = 0; done < out.size();) {
+      const size_t done_before = done;
+      auto outcome = Find(/*doubt_absence=*/true, [&] { return ReadRest(object, offset, out, done, pace); });
+      if (IsMissing(outcome) || HasStatus(outcome, 412) || HasStatus(outcome, 416) ||
+          (outcome.IsSuccess() && done < out.size()))
+        return false;
+      if (done == done_before) ResultOf(std::move(outcome), "read", object.url);
+    }
+    return true;
+  }
+
+  // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`. A success
+  // that leaves some undone is of another version.
   model::GetObjectOutcome ReadRest(const ObjectInfo& object, uint64_t offset, std::span<char> out,
                                    size_t& done, DownloadPace& pace) {
     const std::string range = std::format("{}-{}", offset + done, offset + out.size() - 1);
@@ -299,8 +332,7 @@ class S3Store final : public Store {
       pace.Finish(deadline::Now());
       return model::GetObjectResult();
     }
-    if (!outcome.IsSuccess()) return outcome;
-    if (VersionOf(outcome.GetResult().GetETag()) != object.version) throw ChangedError(object);
+    if (!outcome.IsSuccess() || VersionOf(outcome.GetResult().GetETag()) != object.version) return outcome;
     return UnconvincingReply("the store sent the wrong range");
   }
 

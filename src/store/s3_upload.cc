@@ -183,16 +183,22 @@ void RequireS3Conditions(S3Session& session, const std::string& folder, bool may
     return RequireETag(session.Send(
         &S3Client::PutObject, RequestToWrite<model::PutObjectRequest>(url, kBytes, ChecksumOf(kBytes))));
   };
-  const std::string etag = ResultOf(session.retries.Run(put), "write", url).GetETag();
+  const auto write_anew = [&]() -> std::string {
+    return ResultOf(session.retries.Run(put), "write", url).GetETag();
+  };
+  std::string etag = write_anew();
   const absl::Cleanup deletion = [&] {
     session.Send(&S3Client::DeleteObject, RequestFor<model::DeleteObjectRequest>(url));
   };
 
-  const auto require = [&](const std::string& replaced_etag, bool in_parts) {
+  const auto replaces = [&](const std::string& replaced_etag, bool in_parts) {
     MultipartUpload upload(session, url, replaced_etag);
     upload.Append(kBytes);
     if (in_parts) upload.EndPart();
-    if (upload.FinishUnlessReplaced() == (replaced_etag == etag)) return;
+    return upload.FinishUnlessReplaced();
+  };
+  const auto require = [&](const std::string& replaced_etag, bool in_parts) {
+    if (replaces(replaced_etag, in_parts) == (replaced_etag == etag)) return;
     throw Error(ErrorKind::kUsage,
                 std::format("the server of {}{} {} {} on {}, so it cannot replace a file safely", kS3Scheme,
                             S3Location(url).bucket, replaced_etag == etag ? "refuses a true" : "ignores",
@@ -205,6 +211,12 @@ void RequireS3Conditions(S3Session& session, const std::string& folder, bool may
   if (may_have_parts) {
     require(wrong, /*in_parts=*/true);
     require("", /*in_parts=*/true);
+  }
+  // Under encryption each write has a new ETag, so one whose reply was lost makes its own retry fail.
+  constexpr int kMostLostReplies = 4;
+  for (int lost = 0; lost < kMostLostReplies; ++lost) {
+    if (replaces(etag, /*in_parts=*/false)) return;
+    etag = write_anew();
   }
   require(etag, /*in_parts=*/false);
 }

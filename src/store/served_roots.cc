@@ -18,20 +18,39 @@ bool IsPlain(const std::string& url) {
          closed.find("/../") == std::string::npos && closed.find("/./") == std::string::npos;
 }
 
+// A link is followed even if its target is on a share that is not mounted yet.
+std::string ResolveRoot(const std::string& url) {
+  constexpr int kMostLinks = 40;
+  std::string real = FollowLinks(url);
+  for (int links = 0; links < kMostLinks; ++links) {
+    fs::path link = IsS3(real) ? "" : real;
+    while (link.has_relative_path() && !IsLinkToNothing(link)) link = link.parent_path();
+    if (!link.has_relative_path()) return real;
+    std::string target = link.parent_path() / fs::read_symlink(link);
+    real = FollowLinks(NormalizeUrl(target.append(real, link.native().size())));
+  }
+  return "";
+}
+
 }  // namespace
 
 ServedRoots::ServedRoots(const std::vector<std::string>& roots) {
   for (const std::string& root : roots) {
-    roots_.push_back(FollowLinks(NormalizeUrl(root)));
+    roots_.push_back(ResolveRoot(NormalizeUrl(root)));
     if (roots_.back().empty()) {
       throw Error(ErrorKind::kUsage, std::format("cannot serve {}", root), "check the folder's permissions");
     }
   }
 }
 
+bool ServedRoots::Holds(const std::string& resolved) const {
+  return std::ranges::any_of(roots_, [&](const std::string& root) { return IsWithin(resolved, root); });
+}
+
+bool ServedRoots::MayRead(const std::string& url) const { return roots_.empty() || Holds(FollowLinks(url)); }
+
 void ServedRoots::CheckResolved(const std::string& url, const std::string& resolved) const {
-  const auto holds_it = [&](const std::string& root) { return IsWithin(resolved, root); };
-  if (!IsPlain(url) || std::ranges::none_of(roots_, holds_it)) {
+  if (!IsPlain(url) || !Holds(resolved)) {
     throw Error(ErrorKind::kUsage,
                 std::format("{} is outside the folders that this node serves", url.c_str()),
                 "move the data there, or have the cluster serve its folder too");

@@ -17,10 +17,13 @@ class ServedRoots {
   // For a caller that knows where the URL has led.
   void CheckResolved(const std::string& url, const std::string& resolved) const;
 
+  bool MayRead(const std::string& url) const;
   bool IsAboveRoot(const std::string& folder) const;
   bool serves_all() const { return roots_.empty(); }
 
  private:
+  bool Holds(const std::string& resolved) const;
+
   std::vector<std::string> roots_;  // With links resolved.
 };
 

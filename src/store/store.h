@@ -82,6 +82,10 @@ class Store {
   // Deletes the folder and those below it, but none that holds an object, however new.
   virtual void DeleteEmptyFolders(const std::string& /*folder*/) {}
 
+  // ListNames, also outside the served roots. It is for checks of what lies around a served path, and no name
+  // may be shown to a client.
+  virtual std::vector<std::string> ListNamesAnywhere(const std::string& folder) { return ListNames(folder); }
+
   // How many requests so far were answered with "slow down" or timed out, retried ones included.
   virtual uint64_t TimesOverloaded() const { return 0; }
   // That of a call which has just been given up for want of an answer, or nothing. See store/deadline.h.

@@ -10,6 +10,9 @@ class StoreWrapper : public Store {
   explicit StoreWrapper(Store* store) : store_(*store) {}
 
   std::vector<ObjectInfo> List(const std::string& folder) override { return store_.List(folder); }
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
+    return store_.ListNamesAnywhere(folder);
+  }
   std::optional<ObjectInfo> Stat(const std::string& url) override { return store_.Stat(url); }
   std::optional<std::string> Get(const std::string& url) override { return store_.Get(url); }
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {

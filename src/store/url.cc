@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "store/deadline.h"
+#include "store/posix_files.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -20,6 +21,12 @@ namespace fs = std::filesystem;
 std::string WithoutTrailingSlash(std::string url) {
   while (url.size() > 1 && url.back() == '/') url.pop_back();
   return url;
+}
+
+void ThrowIfPassing(const std::string& path, const std::error_code& error) {
+  if (!error || posix::IsMissing(error.value())) return;
+  if (posix::Failure("read", path, error.value()).kind() == ErrorKind::kUnavailable)
+    posix::Fail("read", path, error.value());
 }
 
 std::string NormalizePath(const std::string& path) {
@@ -57,16 +64,24 @@ bool IsWithin(std::string_view url, std::string_view folder) {
 
 std::string FollowLinks(const std::string& url) {
   return IsS3(url) ? url : WithDeadline(url, [url] {
-    std::error_code unreadable;
-    return fs::weakly_canonical(url, unreadable).string();
+    std::error_code error;
+    std::string real = fs::weakly_canonical(url, error);
+    ThrowIfPassing(url, error);
+    return real;
   });
 }
 
 bool IsLinkToNothing(const std::string& url) {
   return !IsS3(url) && WithDeadline(url, [url] {
-    std::error_code unreadable;
-    return fs::is_symlink(url, unreadable) && !fs::exists(url, unreadable);
+    std::error_code error;
+    const bool is_one = fs::is_symlink(url, error) && !fs::exists(url, error);
+    ThrowIfPassing(url, error);
+    return is_one;
   });
+}
+
+void RequireNoLinkToNothing(const std::string& url) {
+  if (IsLinkToNothing(url)) posix::FailToFollow(url);
 }
 
 bool IsMountedFile(const std::string& url) {
@@ -89,6 +104,7 @@ std::optional<std::string> SpellThrough(const std::string& folder, const std::st
     if (above == real_folder ||
         (fs::equivalent(above, folder, unreadable) && fs::is_directory(above, unreadable)))
       return folder + target.substr(above.native().size());
+    ThrowIfPassing(url, unreadable);
   }
   return std::nullopt;
 }

@@ -14,10 +14,12 @@ inline bool IsS3(std::string_view url) { return url.starts_with(kS3Scheme); }
 // Whether `url` is `folder` or lies below it.
 bool IsWithin(std::string_view url, std::string_view folder);
 
-// Where `url` leads by way of symbolic links. Empty if the path cannot be followed.
+// Where `url` leads by way of symbolic links. Empty if the path cannot be followed. A passing fault throws.
 std::string FollowLinks(const std::string& url);
 
 bool IsLinkToNothing(const std::string& url);
+// Throws kInput for such a link, since what it led to may be on a share that is gone.
+void RequireNoLinkToNothing(const std::string& url);
 // As a container has it after `-v result.parquet:/result.parquet`.
 bool IsMountedFile(const std::string& url);
 

@@ -262,9 +262,14 @@ void SendTwoBytes(const httplib::Request&, httplib::Response& response) {
   });
 }
 
-TEST_F(S3Faults, HalfAnObjectIsFetchedAgain) {
-  script = {SendTwoBytes, Answer("abcdefghij")};
+TEST_F(S3Faults, HalfAnObjectIsFetchedAgainIfItWasReplaced) {
+  script = {SendTwoBytes, Answer("abcdefghij", "\"v2\"")};
   EXPECT_EQ(store->Get(url), "abcdefghij");
+}
+
+TEST_F(S3Faults, AWholeObjectGoesOnFromWhereItBrokeOff) {
+  script = {SendTwoBytes};
+  EXPECT_EQ(store->Get(url), "0123456789");
 }
 
 TEST_F(S3Faults, ARangeGoesOnFromWhereItBrokeOff) {

@@ -57,7 +57,10 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
   pool.ParallelFor(names.size(), [&](size_t i) {
     const std::string url = root + "/" + names[i];
     const auto file = names[i].empty() ? std::nullopt : store.Stat(url);
-    found[i] = file ? std::vector{*file} : store.List(url);
+    // In a bucket, one name can be both an object's and a folder's.
+    if (!file || IsS3(url)) found[i] = store.List(url);
+    if (file) found[i].push_back(*file);
+    if (found[i].empty()) RequireNoLinkToNothing(url);
   });
   std::vector<ObjectInfo> objects;
   for (auto& some : found) std::ranges::move(some, std::back_inserter(objects));
@@ -70,6 +73,22 @@ std::optional<std::string> GlobRoot(const std::string& url) {
   const size_t wildcard = url.find_first_of("*?[");
   if (wildcard == std::string::npos) return std::nullopt;
   return url.substr(0, url.rfind('/', wildcard));
+}
+
+// Some tools mark a folder in a bucket with an empty object of its name. `all` are sorted.
+bool MarksFolder(const ObjectInfo& object, const std::vector<ObjectInfo>& all) {
+  if (object.size > 0) return false;
+  const auto next = std::ranges::lower_bound(all, object.url + "/", {}, &ObjectInfo::url);
+  return next != all.end() && IsWithin(next->url, object.url);
+}
+
+// Nothing if the URL is a folder's.
+std::optional<ObjectInfo> FileAt(Store& store, const std::string& url) {
+  auto file = store.Stat(url);
+  if (!file || !IsS3(url) || NamesIfAllowed(store, url, /*witness=*/url).empty()) return file;
+  if (file->size == 0) return std::nullopt;
+  throw Error(ErrorKind::kInput, std::format("{} is both a file and a folder", url),
+              "add /* to the path for the folder's files, or rename one of the two");
 }
 
 // What one path of a table names.
@@ -99,7 +118,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
     const Segments path = SegmentsBelow(found.root, object.url);
     if (const auto hidden = std::ranges::find_if(path, IsHiddenFolder); hidden != path.end()) {
       is_finished |= *hidden == "_SUCCESS" && pattern.empty();
-    } else if (!IsHidden(NameOf(object.url)) && Matches(pattern, path)) {
+    } else if (!IsHidden(NameOf(object.url)) && Matches(pattern, path) && !MarksFolder(object, objects)) {
       found.files.push_back(object);
     }
   }
@@ -116,7 +135,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
 }
 
 Found Find(Store& store, const std::string& url, std::optional<int64_t> version, Pool& pool) {
-  const auto file = store.Stat(url);
+  const auto file = FileAt(store, url);
   if (!file) {
     if (auto table = delta::ReadTable(store, url, version)) return {.delta_table = std::move(table)};
   }
@@ -159,8 +178,10 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
     for (size_t file = 0; file < files.size(); ++file) {
       const bool is_linked = real[file] != real_root + files[file].url.substr(found[i].root.size());
       if (is_linked && !real[file].empty() && !IsHidden(NameOf(real[file]))) check(FolderOf(real[file]));
+      // A listing does not show a log behind a link that it cannot follow.
+      if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(files[file].url));
     }
-    RequireOutsideManagedTables(store, urls[i], folders, pool);
+    RequireOutsideManagedTables(store, urls[i], folders, files.empty() ? urls[i] : files[0].url, pool);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }

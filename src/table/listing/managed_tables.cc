@@ -50,21 +50,43 @@ bool MayHoldTableData(const std::string& table, const std::string& url) {
          });
 }
 
-bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format) {
+bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format,
+             const std::string& witness) {
+  const std::string metadata = folder + "/" + format.metadata_folder;
+  const auto is_marker = [&](const std::string& name) { return format.IsMarker(name); };
+  if (IsS3(folder)) return std::ranges::any_of(NamesIfAllowed(store, metadata, witness), is_marker);
   try {
-    return std::ranges::any_of(store.ListNames(folder + "/" + format.metadata_folder),
-                               [&](const std::string& name) { return format.IsMarker(name); });
+    RequireNoLinkToNothing(metadata);
+    return std::ranges::any_of(store.ListNamesAnywhere(metadata), is_marker);
   } catch (const Error& error) {
-    // A user may be allowed to read the input and nothing above it.
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return false;
+    if (error.kind() != ErrorKind::kInput) throw;
+    // The way to the input is open, so the folder is there. Iceberg's has a common name, and counts only
+    // beside its `data`.
+    if (!IsHidden(format.metadata_folder) && !SpellThrough(folder + "/data", witness)) return false;
+    throw Error(error.kind(),
+                std::format("{}, so {} may be a {} table, whose files can hold old and deleted rows",
+                            error.what(), folder, format.name),
+                error.hint());
   }
 }
 
 }  // namespace
 
+std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder, const std::string& witness) {
+  constexpr int kDenials = 5;
+  for (int denials = 0; denials < kDenials; ++denials) {
+    try {
+      return store.ListNamesAnywhere(folder);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kInput) throw;
+    }
+    store.Stat(witness);
+  }
+  return {};
+}
+
 void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
-                                 Pool& pool) {
+                                 const std::string& witness, Pool& pool) {
   std::vector<std::string> folders;
   std::set<std::string> seen;
   for (const std::string& start : sources) {
@@ -76,7 +98,7 @@ void RequireOutsideManagedTables(Store& store, const std::string& input, std::sp
   constexpr size_t kCount = std::size(kFormats);
   std::vector<char> is_table(folders.size() * kCount);
   pool.ParallelFor(is_table.size(), [&](size_t i) {
-    is_table[i] = IsTable(store, folders[i / kCount], kFormats[i % kCount]);
+    is_table[i] = IsTable(store, folders[i / kCount], kFormats[i % kCount], witness);
   });
   for (size_t i = 0; i < is_table.size(); ++i) {
     if (is_table[i] != 0) Refuse(input, kFormats[i % kCount], folders[i / kCount]);

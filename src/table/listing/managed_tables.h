@@ -4,15 +4,20 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/pool.h"
 #include "store/store.h"
 
 namespace nearjoin::table {
 
+// The names in a bucket's folder, or none if the keys may not list it. A denial is believed only if it is
+// repeated while the store answers about `witness`, which the keys may read.
+std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder, const std::string& witness);
+
 // Throws kInput if one of the folders from which `input` takes files lies in such a table.
 void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
-                                 Pool& pool);
+                                 const std::string& witness, Pool& pool);
 
 // Throws kInput if one of `files`, which `input` takes in, lies in such a table whose metadata is among
 // `seen`.

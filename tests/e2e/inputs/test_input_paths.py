@@ -138,3 +138,35 @@ def test_a_tensor_of_several_vectors_is_refused(nearjoin, join, tmp_path):
         pq.write_table(pa.table({"vector": tensors}), tmp_path / "base")
         error = nearjoin.run(*join, tmp_path / "base", code=code).stderr
     assert "several vectors" in error
+
+
+@pytest.mark.parametrize("glob", ["*", "part-*/*.parquet"])
+def test_a_glob_leaves_out_no_link_to_nothing(nearjoin, join, tmp_path, glob):
+    pq.write_to_dataset(BASE, tmp_path / "base/part-1")
+    (tmp_path / "base/part-2").symlink_to(tmp_path / "share/part-2")
+    assert "part-2 is a link to nothing" in nearjoin.run(*join, tmp_path / "base" / glob, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("path", ["lake", "lake/items", "lake/items/shop=1"])
+def test_a_delta_table_whose_log_is_out_of_reach_is_no_plain_folder(nearjoin, join, tmp_path, path):
+    write_deltalake(tmp_path / "lake/items", BASE, partition_by="shop")
+    (tmp_path / "lake/items/_delta_log").rename(tmp_path / "unmounted")
+    (tmp_path / "lake/items/_delta_log").symlink_to(tmp_path / "share/log")
+    assert "may be a Delta table" in nearjoin.run(*join, tmp_path / path, code=INPUT).stderr
+
+
+def test_a_delta_log_is_found_above_the_served_folders(nearjoin, start_cluster, join, tmp_path):
+    write_deltalake(tmp_path / "items", BASE, partition_by="shop")
+    served = [f"--serve={tmp_path / name}" for name in ("queries.parquet", "out", "items/shop=1")]
+    join += [tmp_path / "items/shop=1", "--cluster", start_cluster(1, *served).file]
+    assert "the Delta table" in nearjoin.run(*join, code=INPUT).stderr
+
+
+def test_a_served_share_may_come_late_and_have_hidden_links(nearjoin, start_cluster, join, tmp_path):
+    (tmp_path / "items").symlink_to("share/items")
+    served = [f"--serve={tmp_path / name}" for name in ("queries.parquet", "out", "items")]
+    cluster = start_cluster(1, *served)
+    pq.write_to_dataset(BASE, tmp_path / "share/items")
+    (tmp_path / "items/_logs").symlink_to(tmp_path)
+    nearjoin.run(*join, tmp_path / "items", "--cluster", cluster.file)
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
