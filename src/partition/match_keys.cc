@@ -7,6 +7,7 @@
 #include <format>
 
 #include "base/arrow_status.h"
+#include "table/filter/comparisons.h"
 
 namespace nearjoin {
 namespace {
@@ -36,13 +37,15 @@ void RequireComparableKeys(std::string_view option, const arrow::Field& query_co
                            const arrow::Field& base_column) {
   const arrow::DataType& query = *query_column.type();
   const arrow::DataType& base = *base_column.type();
-  if (IsText(query) && IsText(base)) return;
+  if (arrow::is_string(query.id()) && arrow::is_string(base.id())) return;
+  if (table::IsBytes(query_column.type()) && table::IsBytes(base_column.type())) return;
   if (arrow::is_integer(query.id()) && arrow::is_integer(base.id())) return;
   if (query.Equals(base) && HasExactBytes(query)) return;
-  throw Error(ErrorKind::kUsage,
-              std::format("{} column '{}' is {} in the queries and {} in the base", option,
-                          query_column.name(), query.ToString(), base.ToString()),
-              "keys are strings or integers on both sides, or the same boolean, date, time or decimal type");
+  throw Error(
+      ErrorKind::kUsage,
+      std::format("{} column '{}' is {} in the queries and {} in the base", option, query_column.name(),
+                  query.ToString(), base.ToString()),
+      "keys are strings, bytes or integers on both sides, or the same boolean, date, time or decimal type");
 }
 
 void RequireGroupKey(const arrow::Field& column) {

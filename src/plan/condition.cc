@@ -16,11 +16,8 @@ int PairedKeys(const JobSpec& spec) { return spec.differ_on_size() + spec.match_
 std::vector<table::TypePtr> TypesOf(const Snapshot& table, size_t count, int later) {
   const auto schema = AttributeSchema(table);
   std::vector<table::TypePtr> types;
-  for (const auto& field : std::span(schema->fields()).last(count + later).first(count)) {
-    const bool is_untyped =
-        table.rows() == 0 || std::ranges::count(table.untyped_columns(), field->name()) > 0;
-    types.push_back(is_untyped ? arrow::null() : field->type());
-  }
+  for (const auto& field : std::span(schema->fields()).last(count + later).first(count))
+    types.push_back(IsUntyped(table, *field) ? arrow::null() : field->type());
   return types;
 }
 

@@ -41,9 +41,12 @@ void RequireJoinable(const Plan& plan) {
   const auto queries = AttributeSchema(plan.queries());
   const auto base = AttributeSchema(plan.base());
   for (int from_end = KeyCount(plan.spec()); from_end > 0; --from_end) {
+    const arrow::Field& query_key = *queries->field(queries->num_fields() - from_end);
+    const arrow::Field& base_key = *base->field(base->num_fields() - from_end);
+    // A column of nothing but nulls fits any key.
     RequireComparableKeys(from_end > plan.spec().match_on_size() ? "--differ-on" : "--match-on",
-                          *queries->field(queries->num_fields() - from_end),
-                          *base->field(base->num_fields() - from_end));
+                          IsUntyped(plan.queries(), query_key) ? base_key : query_key,
+                          IsUntyped(plan.base(), base_key) ? query_key : base_key);
   }
   const auto& query_id = *queries->field(0)->type();
   const auto& base_id = *base->field(0)->type();

@@ -8,6 +8,7 @@
 #include <format>
 #include <limits>
 
+#include "base/arrow_status.h"
 #include "base/error.h"
 #include "table/file/file_errors.h"
 #include "table/filter/times.h"
@@ -45,12 +46,17 @@ ScalarPtr ParseNumber(const std::string& text, const TypePtr& type) {
   return Parse(text, type);
 }
 
-// A UUID, or any other bytes of one length, is written in hexadecimal.
-ScalarPtr ParseFixedBytes(std::string text, const TypePtr& type) {
+std::optional<std::string> ParseHexadecimal(std::string text) {
   std::erase(text, '-');
   std::string bytes;
-  if (!absl::HexStringToBytes(text, &bytes) || std::ssize(bytes) != type->byte_width()) return nullptr;
-  return std::make_shared<arrow::FixedSizeBinaryScalar>(arrow::Buffer::FromString(bytes), type);
+  return absl::HexStringToBytes(text, &bytes) ? std::optional(bytes) : std::nullopt;
+}
+
+// A UUID, or any other bytes of one length, is written in hexadecimal.
+ScalarPtr ParseFixedBytes(const std::string& text, const TypePtr& type) {
+  const auto bytes = ParseHexadecimal(text);
+  if (!bytes || std::ssize(*bytes) != type->byte_width()) return nullptr;
+  return std::make_shared<arrow::FixedSizeBinaryScalar>(arrow::Buffer::FromString(*bytes), type);
 }
 
 TypePtr OwnType(const TypedOperand& side) {
@@ -68,13 +74,27 @@ TypePtr OwnType(const TypedOperand& side) {
   }
 }
 
+// The nearest float. Arrow's own cast from a decimal misses it, even for a whole number, but its parser does
+// not.
+compute::Expression ToFloat(const compute::Expression& number, const TypePtr& from, const TypePtr& to) {
+  return Cast(arrow::is_decimal(from->id()) ? Cast(number, arrow::large_utf8()) : number, to);
+}
+
+// As a double. Like a literal, a number beyond the greatest half float keeps its value.
+compute::Expression RoundedToHalf(const TypedOperand& side) {
+  const auto wide = ToFloat(compute::field_ref(side.operand.text), side.column_type, arrow::float64());
+  const auto rounded = Cast(Cast(wide, arrow::float16()), arrow::float64());
+  return compute::call("if_else", {compute::call("is_inf", {rounded}), wide, rounded});
+}
+
 std::optional<compute::Expression> As(const TypedOperand& side, const TypePtr& type) {
   if (side.operand.kind != Operand::kColumn) {
     const ScalarPtr value = LiteralAs(side.operand, type);
     return value ? std::optional(compute::literal(value)) : std::nullopt;
   }
   compute::Expression column = compute::field_ref(side.operand.text);
-  return side.column_type->Equals(type) ? column : Cast(column, type);
+  if (side.column_type->Equals(type)) return column;
+  return arrow::is_floating(type->id()) ? ToFloat(column, side.column_type, type) : Cast(column, type);
 }
 
 // How many digits a number that is no float may have before its point, and after it.
@@ -102,7 +122,8 @@ TypePtr DecimalForBoth(const TypedOperand& left, const TypedOperand& right) {
 }
 
 // The types in which the two could be compared, best first. A literal takes its column's type if it can, so
-// that 0.1 equals a float32's 0.1, and statistics can rule it out.
+// that statistics can rule it out. Any exact number takes that of a float, so that 0.1 equals a float32's
+// 0.1.
 std::vector<TypePtr> CommonTypes(const TypedOperand& left, const TypedOperand& right) {
   const TypePtr first = OwnType(left);
   const TypePtr second = OwnType(right);
@@ -111,6 +132,11 @@ std::vector<TypePtr> CommonTypes(const TypedOperand& left, const TypedOperand& r
     types.push_back(first);
   } else if (!left.column_type) {
     types.push_back(second);
+  } else if (IsBytes(first) && IsBytes(second)) {
+    types.push_back(arrow::large_binary());
+  } else if (IsNumber(first) && IsNumber(second) &&
+             arrow::is_floating(first->id()) != arrow::is_floating(second->id())) {
+    types.push_back(arrow::is_floating(first->id()) ? first : second);
   }
   if (IsNumber(first) && IsNumber(second)) {
     const bool has_float = arrow::is_floating(first->id()) || arrow::is_floating(second->id());
@@ -134,7 +160,14 @@ std::optional<compute::Expression> AsNanoseconds(const TypedOperand& side, const
   if (unit == 0) return std::nullopt;
   const auto units = Cast(compute::field_ref(side.operand.text),
                           side.column_type->bit_width() == 32 ? arrow::int32() : arrow::int64());
-  return compute::call("multiply", {Cast(units, arrow::decimal128(19, 0)), decimal(unit, 18)});
+  auto finite = compute::call("multiply", {Cast(units, arrow::decimal128(19, 0)), decimal(unit, 18)});
+  const std::optional<int64_t> infinity = InfinityOf(*side.column_type);
+  if (!infinity || !InfinityOf(other)) return finite;
+  const arrow::Decimal128 beyond_all = arrow::Decimal128::GetMaxValue(38);
+  const auto is = [&](int64_t value) { return compute::equal(units, compute::literal(value)); };
+  return compute::call("if_else",
+                       {is(*infinity), decimal(beyond_all, 38),
+                        compute::call("if_else", {is(-*infinity), decimal(-beyond_all, 38), finite})});
 }
 
 std::string Describe(const TypedOperand& side) {
@@ -163,6 +196,27 @@ const char* HintFor(const TypePtr& column) {
   return "a column of that type cannot be compared with a value, and takes only IS NULL and IS NOT NULL";
 }
 
+// Nothing unless the literal has two readings beside the column.
+std::optional<compute::Expression> CompareWithDigest(const TypedOperand& column,
+                                                     const std::string& comparison,
+                                                     const TypedOperand& literal) {
+  if (!column.column_type || literal.column_type || !IsBytes(column.column_type)) return std::nullopt;
+  const arrow::ScalarVector values = ValuesEqualTo(literal.operand, column.column_type);
+  if (values.size() < 2) return std::nullopt;
+  if (IsOrdering(comparison)) {
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("the filter orders {} by {}, which may mean those letters or the bytes that they spell",
+                    Describe(column), Describe(literal)),
+        "use = or IN, which find both, or store the column as UUIDs, as bytes of one length or as text");
+  }
+  const auto with = [&](const ScalarPtr& value) {
+    return compute::call(comparison, {compute::field_ref(column.operand.text), compute::literal(value)});
+  };
+  return compute::call(comparison == "equal" ? "or_kleene" : "and_kleene",
+                       {with(values[0]), with(values[1])});
+}
+
 }  // namespace
 
 compute::Expression Cast(const compute::Expression& value, const TypePtr& type) {
@@ -170,6 +224,28 @@ compute::Expression Cast(const compute::Expression& value, const TypePtr& type) 
 }
 
 bool IsNumber(const TypePtr& type) { return arrow::is_numeric(type->id()) || arrow::is_decimal(type->id()); }
+
+bool IsBytes(const TypePtr& type) {
+  return arrow::is_binary(type->id()) || type->id() == arrow::Type::FIXED_SIZE_BINARY;
+}
+
+bool IsOrdering(const std::string& comparison) {
+  return comparison.starts_with("less") || comparison.starts_with("greater");
+}
+
+std::optional<std::string> BytesOfDigest(const std::string& text) {
+  constexpr size_t kUuidBytes = 16;
+  const auto bytes = ParseHexadecimal(text);
+  return bytes && bytes->size() >= kUuidBytes ? bytes : std::nullopt;
+}
+
+arrow::ScalarVector ValuesEqualTo(const Operand& literal, const TypePtr& type) {
+  const ScalarPtr value = LiteralAs(literal, type);
+  if (!value) return {};
+  const auto bytes = arrow::is_binary(type->id()) ? BytesOfDigest(literal.text) : std::nullopt;
+  if (!bytes) return {value};
+  return {value, Unwrap(arrow::MakeScalar(type, arrow::Buffer::FromString(*bytes)))};
+}
 
 TypePtr WideDecimal() { return arrow::decimal256(76, 38); }
 
@@ -185,7 +261,11 @@ ScalarPtr LiteralAs(const Operand& literal, const TypePtr& type) {
 
 compute::Expression Compare(const TypedOperand& left, const std::string& comparison,
                             const TypedOperand& right) {
+  if (auto both = CompareWithDigest(left, comparison, right)) return *both;
+  if (auto both = CompareWithDigest(right, comparison, left)) return *both;
   for (const TypePtr& type : CommonTypes(left, right)) {
+    if (type->id() == arrow::Type::HALF_FLOAT && left.column_type && right.column_type)
+      return compute::call(comparison, {RoundedToHalf(left), RoundedToHalf(right)});
     const auto first = As(left, type);
     const auto second = As(right, type);
     if (!first || !second || arrow::is_nested(type->id())) continue;
@@ -204,7 +284,7 @@ compute::Expression Compare(const TypedOperand& left, const std::string& compari
               IsNumber(OwnType(left)) && IsNumber(OwnType(right))
                   ? "two numbers can be compared only if one decimal of 76 digits holds every value of both"
               : left.column_type && right.column_type && !left.column_type->Equals(right.column_type)
-                  ? "two columns can be compared if both are numbers, or of one "
+                  ? "two columns can be compared if both are numbers or bytes, or of one "
                     "type, or times that both have a zone or both lack one"
                   : HintFor(OwnType(right.column_type ? right : left)));
 }

@@ -5,6 +5,7 @@
 #include <arrow/scalar.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "table/file/columns.h"
@@ -26,9 +27,20 @@ arrow::compute::Expression Compare(const TypedOperand& left, const std::string& 
 arrow::compute::Expression Cast(const arrow::compute::Expression& value, const TypePtr& type);
 
 bool IsNumber(const TypePtr& type);
+// Of one length or of any, and not text.
+bool IsBytes(const TypePtr& type);
+// Whether Arrow's comparison of that name asks for more than equality.
+bool IsOrdering(const std::string& comparison);
 
 // It holds every integer and every usual decimal exactly, which a double does not.
 TypePtr WideDecimal();
+
+// The bytes that the text spells in hexadecimal, if there are as many as a UUID has, or more. Delta and
+// polars keep UUIDs and digests as plain bytes, so beside bytes such a text has two readings.
+std::optional<std::string> BytesOfDigest(const std::string& text);
+
+// Each value of that type which the literal equals.
+arrow::ScalarVector ValuesEqualTo(const Operand& literal, const TypePtr& type);
 
 // The literal as a value of that type, or null if the type has no such value.
 std::shared_ptr<arrow::Scalar> LiteralAs(const Operand& literal, const TypePtr& type);

@@ -167,10 +167,11 @@ Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_neg
   std::vector<Expression> parts;
   for (const Operand& item : std::span(operands).subspan(1)) {
     const bool is_value = takes_set && item.kind != Operand::kColumn && item.kind != Operand::kNull;
-    auto value = is_value ? LiteralAs(item, type) : nullptr;
+    const auto equal = is_value ? ValuesEqualTo(item, type) : arrow::ScalarVector();
     // A set tells 0.0 from -0.0.
-    if (value && !std::ranges::any_of(zeros, [&](const auto& zero) { return value->Equals(*zero); })) {
-      values.push_back(std::move(value));
+    if (!equal.empty() &&
+        !std::ranges::any_of(zeros, [&](const auto& zero) { return equal[0]->Equals(*zero); })) {
+      values.insert(values.end(), equal.begin(), equal.end());
     } else {
       parts.push_back(TranslateComparison(subject, "equal", item, is_negated));
     }

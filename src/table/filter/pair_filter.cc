@@ -54,7 +54,16 @@ class Calculation {
         Cast(value_, value_.type()->bit_width() == 32 ? arrow::int32() : arrow::int64()), arrow::int64());
     const Expression scaled =
         compute::call("multiply", {own, compute::literal(NanosecondsPerUnit(*value_.type()) / unit)});
-    Set(Cast(compute::call(step.function + "_checked", {scaled, compute::literal(units)}), type));
+    const auto shifted = [&](const Expression& time) {
+      return compute::call(step.function + "_checked", {time, compute::literal(units)});
+    };
+    const std::optional<int64_t> infinity = InfinityOf(*value_.type());
+    if (!infinity) return Set(Cast(shifted(scaled), type));
+    const Expression is_infinite = compute::equal(compute::call("abs", {own}), compute::literal(*infinity));
+    const Expression infinite =
+        compute::call("multiply", {compute::call("sign", {own}), compute::literal(INT64_MAX)});
+    const Expression finite = compute::call("if_else", {is_infinite, compute::literal(int64_t{0}), scaled});
+    Set(Cast(compute::call("if_else", {is_infinite, infinite, shifted(finite)}), type));
   }
 
   void Reckon(const Arithmetic& step) {

@@ -58,6 +58,13 @@ int64_t NanosecondsPerUnit(const arrow::DataType& type) {
   }
 }
 
+std::optional<int64_t> InfinityOf(const arrow::DataType& type) {
+  if (type.id() == Type::DATE32) return INT32_MAX;
+  const bool has_one =
+      type.id() == Type::DATE64 || (type.id() == Type::TIMESTAMP && NanosecondsPerUnit(type) > 1);
+  return has_one ? std::optional(INT64_MAX) : std::nullopt;
+}
+
 bool AreOnOneClock(const arrow::DataType& a, const arrow::DataType& b) {
   if (NanosecondsPerUnit(a) == 0 || NanosecondsPerUnit(b) == 0) return false;
   if (arrow::is_time(a.id()) != arrow::is_time(b.id()) ||

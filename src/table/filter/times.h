@@ -15,6 +15,10 @@ namespace nearjoin::table {
 // 0 for a type that is no date, time or duration.
 int64_t NanosecondsPerUnit(const arrow::DataType& type);
 
+// The value that DuckDB stores for `infinity`, if no real time could be meant by it. Negated, it is
+// `-infinity`.
+std::optional<int64_t> InfinityOf(const arrow::DataType& type);
+
 // False where comparing them would take a guess at a time zone.
 bool AreOnOneClock(const arrow::DataType& a, const arrow::DataType& b);
 

@@ -4,8 +4,7 @@
 #include <arrow/builder.h>
 
 #include <algorithm>
-#include <compare>
-#include <format>
+#include <map>
 
 #include "base/arrow_status.h"
 #include "table/file/file_errors.h"
@@ -25,9 +24,7 @@ void ForEachQuoted(const Condition& condition, const std::string& column, const 
   };
   if (std::ranges::none_of(condition.operands, is_column)) return;
   for (const Operand& operand : condition.operands) {
-    if (operand.kind == Operand::kText)
-      visit(operand.text,
-            condition.comparison.starts_with("less") || condition.comparison.starts_with("greater"));
+    if (operand.kind == Operand::kText) visit(operand.text, IsOrdering(condition.comparison));
   }
 }
 
@@ -71,23 +68,13 @@ int FindPartition(const Listing& listing, const arrow::Schema& partitions, const
 
 TypePtr TypeOfFolders(const Condition& condition, const std::string& column,
                       const std::set<std::string>& texts) {
-  const TypePtr spelled = TypeSpelledBy(texts);
-  bool is_quoted = false;
-  ForEachQuoted(condition, column, [&](const std::string& quoted, bool is_ordered) {
-    is_quoted = true;
-    if (!is_ordered || !IsNumber(spelled) || !AllSpell({quoted}, spelled)) return;
-    for (const std::string& text : texts) {
-      if ((std::strtod(text.c_str(), nullptr) <=> std::strtod(quoted.c_str(), nullptr)) == (text <=> quoted))
-        continue;
-      throw Error(
-          ErrorKind::kUsage,
-          std::format(
-              "the filter compares the folder {} with the text {}, and as numbers they are in another order",
-              Quote(std::format("{}={}", column, text)), Quote(quoted)),
-          "write the number without quotes");
-    }
-  });
-  return is_quoted && !arrow::is_temporal(spelled->id()) ? arrow::large_utf8() : spelled;
+  TypePtr spelled = TypeSpelledBy(texts);
+  if (arrow::is_temporal(spelled->id())) return spelled;
+  std::map<bool, std::set<std::string>> quoted;
+  ForEachQuoted(condition, column,
+                [&](const std::string& text, bool is_ordering) { quoted[is_ordering].insert(text); });
+  for (const auto& [is_ordering, others] : quoted) RequireSameAsText(column, texts, others, is_ordering);
+  return quoted.empty() ? spelled : arrow::large_utf8();
 }
 
 PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& listing,

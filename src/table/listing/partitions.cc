@@ -14,6 +14,7 @@
 
 #include "table/file/file_errors.h"
 #include "table/filter/comparisons.h"
+#include "table/filter/times.h"
 #include "table/listing/paths.h"
 
 namespace nearjoin::table {
@@ -48,6 +49,23 @@ std::shared_ptr<arrow::Scalar> Spelled(const std::string& text, const TypePtr& t
     kind = Operand::kNumber;
   }
   return LiteralAs({kind, text}, type);
+}
+
+// Such as NaN, None or latest.
+bool IsWord(const std::string& text) { return text.find_first_of("0123456789") == std::string::npos; }
+
+// Of texts that all spell numbers or times of that type.
+std::vector<std::pair<std::string_view, arrow::Decimal256>> WithValues(const std::set<std::string>& texts,
+                                                                       const TypePtr& type) {
+  std::vector<std::pair<std::string_view, arrow::Decimal256>> values;
+  for (const std::string& text : texts) {
+    if (IsWord(text)) continue;
+    values.emplace_back(
+        text, IsNumber(type)
+                  ? static_cast<const arrow::Decimal256Scalar&>(*Spelled(text, type)).value
+                  : arrow::Decimal256(arrow::BasicDecimal256(ParseNanoseconds(text, *type).value_or(0))));
+  }
+  return values;
 }
 
 }  // namespace
@@ -112,6 +130,32 @@ TypePtr TypeSpelledBy(const std::set<std::string>& texts) {
     if (!texts.empty() && AllSpell(texts, type)) return type;
   }
   return arrow::large_utf8();
+}
+
+void RequireSameAsText(const std::string& column, const std::set<std::string>& texts,
+                       const std::set<std::string>& others, bool is_ordering) {
+  std::set<std::string> all = texts;
+  all.insert(others.begin(), others.end());
+  std::erase_if(all, IsWord);
+  const TypePtr type = TypeSpelledBy(all);
+  if (!arrow::is_temporal(type->id()) && !(IsNumber(type) && is_ordering)) return;
+  const auto other_values = WithValues(others, type);
+  for (const auto& [text, value] : WithValues(texts, type)) {
+    for (const auto& [other, other_value] : other_values) {
+      if ((text == other) == (value == other_value) &&
+          (!is_ordering || (text < other) == (value < other_value)))
+        continue;
+      throw Error(
+          ErrorKind::kUsage,
+          std::format(
+              "the filter compares the folder {} with the text {}, and as {} they are in another order",
+              Quote(std::format("{}={}", column, text)), Quote(std::string(other)),
+              IsNumber(type) ? "numbers" : "times"),
+          std::ranges::any_of(texts, IsWord) || std::ranges::any_of(others, IsWord)
+              ? "a folder that is a word makes them all text: leave it out with a glob, or name it NULL"
+              : "write a number without quotes, and compare the folders with no column of text");
+    }
+  }
 }
 
 }  // namespace nearjoin::table

@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "table/file/file_errors.h"
+#include "table/filter/comparisons.h"
 #include "table/listing/partition_filter.h"
 #include "table/listing/partitions.h"
 #include "table/listing/table_format.h"
@@ -42,17 +43,22 @@ std::string AsPlainInteger(const std::string& text) {
   return absl::SimpleAtod(text, &real) && std::trunc(real) == real ? std::format("{:.0f}", real + 0.0) : text;
 }
 
+[[noreturn]] void RefuseSpellings(const std::string& name, const std::string& one, const std::string& other,
+                                  const char* hint) {
+  throw Error(ErrorKind::kUsage,
+              std::format("the folders of column {} have {} in one table and {} in the other, which may or "
+                          "may not be one value",
+                          table::Quote(name), one, table::Quote(other)),
+              hint);
+}
+
 // One side's code=7 and the other's code=007 could be one number or two codes, unless a side has both.
 void RequireOneSpelling(const std::string& name, const std::set<std::string>& plain,
                         const std::set<std::string>& texts) {
   for (const std::string& text : texts) {
     const std::string other = AsPlainInteger(text);
     if (!plain.contains(other) || texts.contains(other)) continue;
-    throw Error(ErrorKind::kUsage,
-                std::format("the folders of column {} have {} in one table and {} in the other, which may or "
-                            "may not be one value",
-                            table::Quote(name), other, table::Quote(text)),
-                "spell the folders of both tables alike");
+    RefuseSpellings(name, other, text, "spell the folders of both tables alike");
   }
 }
 
@@ -82,6 +88,10 @@ table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts&
     return other_type;
   }
   if (!other_texts) {
+    if (arrow::is_binary(other_type->id())) {
+      const auto is_digest = [](const std::string& text) { return table::BytesOfDigest(text).has_value(); };
+      return std::ranges::any_of(*texts, is_digest) ? nullptr : other_type;
+    }
     const auto type = arrow::is_integer(other_type->id()) ? arrow::int64() : other_type;
     return !arrow::is_base_binary_like(type->id()) && table::AllSpell(*texts, type) ? type : nullptr;
   }
@@ -97,16 +107,143 @@ table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts&
   return arrow::is_temporal(type->id()) || type->id() == arrow::Type::BOOL ? type : nullptr;
 }
 
-// Calls visit(a, b) and visit(b, a) for any two terms that are compared.
-void ForEachCompared(const table::Condition& condition, const std::function<void(size_t, size_t)>& visit) {
-  for (const table::Condition& part : condition.parts) ForEachCompared(part, visit);
-  for (const table::Operand& other : condition.operands | std::views::drop(1)) {
-    const table::Operand& subject = condition.operands[0];
-    if (subject.kind != table::Operand::kColumn || other.kind != table::Operand::kColumn) continue;
-    visit(subject.column, other.column);
-    visit(other.column, subject.column);
+// Gives types to the folders among a condition's columns.
+class ConditionFolders {
+ public:
+  ConditionFolders(const Snapshot& queries, const Snapshot& base, const table::ParsedPairFilter& parsed,
+                   int keys)
+      : parsed_(parsed),
+        columns_{ColumnsOf(queries, parsed.columns[table::Term::kQuery].size(), keys),
+                 ColumnsOf(base, parsed.columns[table::Term::kBase].size(), keys),
+                 {{.field = arrow::field("score", arrow::float64())}}} {
+    NoteComparisons(parsed.filter.condition);
+    TypeEach();
+    while (SpreadText()) {
+    }
+    for (const Comparison& comparison : comparisons_) RequireClear(comparison);
   }
-}
+
+  void Retype(Snapshot& table, table::Term::Side side) const {
+    arrow::FieldVector fields = AttributeSchema(table)->fields();
+    for (const Column& column : columns_[side]) fields[column.place] = column.field;
+    table.set_attribute_schema(table::SchemaToBytes(fields));
+  }
+
+ private:
+  struct Column {
+    bool is_text() const { return arrow::is_string(field->type()->id()); }
+
+    std::shared_ptr<arrow::Field> field;
+    size_t place = 0;  // Among its table's attributes.
+    bool is_untyped = false;
+    bool is_folders = false;
+    std::set<std::string> texts = {};  // Of those.
+  };
+
+  // Each is noted from both sides.
+  struct Comparison {
+    Column& column;
+    Column& other;
+    bool is_ordering;
+    bool goes_by_spelling;  // It is between the tables, and has no arithmetic.
+  };
+
+  static std::vector<Column> ColumnsOf(const Snapshot& table, size_t count, int keys) {
+    const arrow::FieldVector fields = AttributeSchema(table)->fields();
+    std::vector<Column> columns;
+    for (size_t place = fields.size() - keys - count; columns.size() < count; ++place) {
+      const Texts texts = table.has_table_version() ? std::nullopt : FolderTexts(table, *fields[place]);
+      columns.push_back({fields[place], place, IsUntyped(table, *fields[place]), texts.has_value(),
+                         texts.value_or(std::set<std::string>())});
+    }
+    return columns;
+  }
+
+  Column& ColumnOf(const table::Term& term) { return columns_[term.side][term.column]; }
+
+  void NoteComparisons(const table::Condition& condition) {
+    for (const table::Condition& part : condition.parts) NoteComparisons(part);
+    for (const table::Operand& other : condition.operands | std::views::drop(1)) {
+      const table::Operand& subject = condition.operands[0];
+      if (subject.kind != table::Operand::kColumn || other.kind != table::Operand::kColumn) continue;
+      const table::Term& a = parsed_.terms[subject.column];
+      const table::Term& b = parsed_.terms[other.column];
+      if (ColumnOf(a).is_untyped || ColumnOf(b).is_untyped) continue;
+      const bool is_ordering = table::IsOrdering(condition.comparison);
+      const bool by_spelling = a.side != b.side && a.steps.empty() && b.steps.empty();
+      comparisons_.push_back({ColumnOf(a), ColumnOf(b), is_ordering, by_spelling});
+      comparisons_.push_back({ColumnOf(b), ColumnOf(a), is_ordering, by_spelling});
+    }
+  }
+
+  void TypeEach() {
+    // Unlike the widest decimal, it leaves digits for arithmetic.
+    const table::TypePtr narrower = arrow::decimal256(44, 22);
+    std::map<Column*, table::TypePtr> types;
+    for (size_t term = 0; term < parsed_.terms.size(); ++term) {
+      Column& column = ColumnOf(parsed_.terms[term]);
+      if (!column.is_folders || !column.is_text()) continue;
+      table::TypePtr type =
+          table::TypeOfFolders(parsed_.filter.condition, parsed_.filter.columns[term], column.texts);
+      if (table::IsNumber(type) && table::AllSpell(column.texts, narrower)) type = narrower;
+      types.try_emplace(&column, type);
+      if (arrow::is_string(type->id())) types[&column] = arrow::utf8();
+    }
+    for (const auto& [column, type] : types) column->field = column->field->WithType(type);
+    // A filter may have left only folders of nulls.
+    for (const auto& [column, other, is_ordering, by_spelling] : comparisons_) {
+      if (types.contains(&column) && column.texts.empty())
+        column.field = column.field->WithType(other.field->type());
+    }
+  }
+
+  // Returns whether any folders have become text. Plain integers do so only beside other folders.
+  bool SpreadText() {
+    bool has_spread = false;
+    for (const auto& [column, other, is_ordering, by_spelling] : comparisons_) {
+      if (!column.is_folders || column.is_text() || !other.is_text()) continue;
+      if (arrow::is_integer(column.field->type()->id()) && !other.is_folders) continue;
+      column.field = column.field->WithType(arrow::utf8());
+      has_spread = true;
+    }
+    return has_spread;
+  }
+
+  static void RequireClear(const Comparison& comparison) {
+    const auto& [column, other, is_ordering, by_spelling] = comparison;
+    if (!column.is_folders) return;
+    if (column.is_text() && other.is_text()) {
+      if (other.is_folders || is_ordering) {
+        table::RequireSameAsText(column.field->name(), column.texts,
+                                 other.is_folders ? other.texts : column.texts, is_ordering);
+      }
+    } else if (by_spelling && table::IsNumber(column.field->type()) && table::IsNumber(other.field->type())) {
+      RequireSpelledAlike(column, other, is_ordering);
+    }
+  }
+
+  // Values then match just as spellings do. An order is one of numbers, unless a table has two spellings of
+  // one, as versions and codes do.
+  static void RequireSpelledAlike(const Column& column, const Column& other, bool is_ordering) {
+    const auto value_of = [](const std::string& text) {
+      return table::ParsePartitionValue(text, table::WideDecimal())->ToString();
+    };
+    std::map<std::string, std::vector<std::string>> spellings;
+    for (const std::string& text : other.texts) spellings[value_of(text)].push_back(text);
+    for (const std::string& text : column.texts) {
+      for (const std::string& twin : spellings[value_of(text)]) {
+        if (twin == text || (is_ordering && !column.texts.contains(twin))) continue;
+        RefuseSpellings(
+            column.field->name(), text, twin,
+            "use --match-on or --differ-on to go by their spelling, or add + 0 to compare numbers");
+      }
+    }
+  }
+
+  const table::ParsedPairFilter& parsed_;
+  std::array<std::vector<Column>, 3> columns_;  // By Term::Side.
+  std::vector<Comparison> comparisons_;
+};
 
 }  // namespace
 
@@ -114,15 +251,13 @@ void NamingSide(const TableSpec& spec, const std::string& side, const std::funct
   try {
     open();
   } catch (const Error& error) {
-    // A column that was named may be the other table's, which an option for both would name anew.
+    // An option for both would silently change the other table's ids, or a column that was named for it.
     std::vector<std::pair<std::string, std::string>> own;
     const auto narrow = [&](const std::string& option) {
       own.emplace_back("--" + option, "--" + side + "-" + option);
     };
-    if (!spec.id_column().empty()) {
-      narrow("id-column");
-      narrow("row-ids");
-    }
+    narrow("id-column");
+    narrow("row-ids");
     if (!spec.vector_column().empty()) narrow("vector-column");
     const std::string hint = absl::StrReplaceAll(error.hint(), own);
     if (hint == error.hint()) throw;
@@ -136,6 +271,10 @@ Snapshot OpenWithKeys(Store& store, TableSpec spec, const std::string& side,
   Snapshot snapshot;
   NamingSide(spec, side, [&] { snapshot = OpenSnapshot(store, spec, pool); });
   return snapshot;
+}
+
+bool IsUntyped(const Snapshot& table, const arrow::Field& column) {
+  return table.rows() == 0 || std::ranges::count(table.untyped_columns(), column.name()) > 0;
 }
 
 void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
@@ -165,33 +304,9 @@ void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
 
 void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,
                             int keys) {
-  const std::array tables{&queries, &base};
-  std::array columns{AttributeSchema(queries)->fields(), AttributeSchema(base)->fields()};
-  auto score = arrow::field("score", arrow::float64());
-  const auto column_of = [&](size_t number) -> std::shared_ptr<arrow::Field>& {
-    const auto& [side, column, steps] = parsed.terms[number];
-    if (side == table::Term::kScore) return score;
-    return std::span(columns[side]).last(parsed.columns[side].size() + keys)[column];
-  };
-  std::vector<size_t> typed;
-  std::vector<size_t> quoted;
-  std::vector<table::TypePtr> types(parsed.terms.size());
-  for (size_t term = 0; term < types.size(); ++term) {
-    if (!arrow::is_string(column_of(term)->type()->id())) continue;
-    const Snapshot& table = *tables[parsed.terms[term].side];
-    const Texts texts = table.has_table_version() ? std::nullopt : FolderTexts(table, *column_of(term));
-    if (!texts) continue;
-    types[term] = table::TypeOfFolders(parsed.filter.condition, parsed.filter.columns[term], *texts);
-    (arrow::is_string(types[term]->id()) ? quoted : typed).push_back(term);
-  }
-  for (const size_t term : typed) column_of(term) = column_of(term)->WithType(types[term]);
-  for (const size_t term : quoted) column_of(term) = column_of(term)->WithType(arrow::utf8());
-  ForEachCompared(parsed.filter.condition, [&](size_t term, size_t other) {
-    if (types[term] && arrow::is_string(column_of(other)->type()->id()))
-      column_of(term) = column_of(term)->WithType(arrow::utf8());
-  });
-  queries.set_attribute_schema(table::SchemaToBytes(columns[table::Term::kQuery]));
-  base.set_attribute_schema(table::SchemaToBytes(columns[table::Term::kBase]));
+  const ConditionFolders folders(queries, base, parsed, keys);
+  folders.Retype(queries, table::Term::kQuery);
+  folders.Retype(base, table::Term::kBase);
 }
 
 }  // namespace nearjoin

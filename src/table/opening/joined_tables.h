@@ -1,6 +1,8 @@
 // What a table owes to being one of a join's two.
 #pragma once
 
+#include <arrow/type_fwd.h>
+
 #include <functional>
 #include <string>
 #include <vector>
@@ -20,12 +22,15 @@ void NamingSide(const TableSpec& spec, const std::string& side, const std::funct
 Snapshot OpenWithKeys(Store& store, TableSpec spec, const std::string& side,
                       const std::vector<std::string>& keys, Pool& pool);
 
+// Whether the attribute has no value, and so no type of its own.
+bool IsUntyped(const Snapshot& table, const arrow::Field& column);
+
 // The last `keys` attributes of the two tables are matched in pairs. Folders such as dt=2027-01-01 are text,
 // so where they all spell values of the other side's type, they are from now on read in that type.
 void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys);
 
 // The condition's columns come just before those keys. Folders among them get the types that a filter would
-// see, but stay text beside a column of text.
+// see, but stay text beside a column of text. Throws kUsage where spellings and values disagree.
 void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,
                             int keys);
 

@@ -20,6 +20,7 @@
 #include "table/listing/table_format.h"
 #include "table/opening/dims.h"
 #include "table/opening/filter_sample.h"
+#include "table/opening/folder_namesakes.h"
 #include "table/opening/spellings.h"
 #include "table/opening/stretches.h"
 #include "table/opening/table_columns.h"
@@ -320,6 +321,8 @@ class SnapshotOpener {
     const auto& values = listing_.files[index].partition_values;
     const auto value = values.find(name);
     if (value == values.end() || !value->second) return;
+    const bool is_id = columns_.has_ids && name == columns_.attributes[0];
+    if (!IsDeclared() && !is_id) RequireFolderFitsRows(opened, name, *value->second);
     const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
     const bool has_only_partitions = IsDeclared() && snapshot_.table_format() == DELTA;
     if (std::ranges::none_of(listing_.partition_columns, is_it) &&

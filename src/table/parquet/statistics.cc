@@ -18,6 +18,15 @@ bool AreInOrder(const parquet::Statistics& statistics) {
          statistics.EncodeMin() == statistics.EncodeMax();
 }
 
+// Polars can lose values beside a NaN. It misorders decimals that are stored as bytes, as did Arrow
+// before 4.0.
+bool MayBeWrong(const parquet::ColumnDescriptor& column, std::string_view writer) {
+  const parquet::Type::type type = column.physical_type();
+  if (type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE) return writer.starts_with("Polars");
+  return type == parquet::Type::FIXED_LEN_BYTE_ARRAY && column.logical_type()->is_decimal() &&
+         (writer.starts_with("Polars") || writer.starts_with("parquet-cpp version"));
+}
+
 }  // namespace
 
 std::vector<ValueBounds> BoundsOfGroups(const parquet::FileMetaData& metadata,
@@ -37,7 +46,9 @@ std::vector<ValueBounds> BoundsOfGroups(const parquet::FileMetaData& metadata,
       bounds.may_have_values = statistics->null_count() != group->num_rows() || statistics->HasMinMax() ||
                                metadata.created_by().starts_with("Polars");
     }
-    if (!statistics->HasMinMax() || !AreInOrder(*statistics)) continue;
+    if (!statistics->HasMinMax() || !AreInOrder(*statistics) ||
+        MayBeWrong(*statistics->descr(), metadata.created_by()))
+      continue;
     // Arrow would give a half float's bytes, not its value.
     if (statistics->descr()->logical_type()->is_float16()) continue;
     if (!parquet::arrow::StatisticsAsScalars(*statistics, &bounds.least, &bounds.greatest).ok()) {

@@ -1,0 +1,65 @@
+#include "table/opening/folder_namesakes.h"
+
+#include <arrow/array.h>
+#include <arrow/array/util.h>
+#include <arrow/compute/cast.h>
+
+#include <algorithm>
+#include <format>
+
+#include "table/file/file_errors.h"
+#include "table/listing/partitions.h"
+
+namespace nearjoin::table {
+namespace {
+
+using ScalarPtr = std::shared_ptr<arrow::Scalar>;
+
+constexpr uint64_t kStepRows = 1 << 16;
+
+// Null for a text that no comparison could take for a value of the column.
+ScalarPtr ValueSpelled(const std::string& text, const TypePtr& type) {
+  try {
+    return ParsePartitionValue(text, type);
+  } catch (const std::exception&) {
+    return nullptr;
+  }
+}
+
+bool StatisticsProveAll(const FileReader& reader, int column, const ScalarPtr& value) {
+  const auto is_it = [&](const ScalarPtr& bound) {
+    if (!bound) return false;
+    const auto cast = arrow::compute::Cast(bound, value->type);
+    return cast.ok() && cast->scalar()->Equals(*value);
+  };
+  const std::vector<ValueBounds> groups = reader.BoundsOf(column);
+  return !groups.empty() && std::ranges::all_of(groups, [&](const ValueBounds& group) {
+    return !group.may_have_nulls && is_it(group.least) && is_it(group.greatest);
+  });
+}
+
+bool AllRowsHave(FileReader& reader, int column, const ScalarPtr& value) {
+  for (uint64_t first = 0; first < reader.rows(); first += kStepRows) {
+    for (const auto& piece : reader.ReadColumn(column, first, std::min(kStepRows, reader.rows() - first))) {
+      const auto wanted = Expect(arrow::MakeArrayFromScalar(*value, piece->length()));
+      if (!Conform(*piece, value->type)->Equals(wanted, arrow::EqualOptions().nans_equal(true))) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void RequireFolderFitsRows(const TableFile& file, const std::string& name, const std::string& text) {
+  const int column = file.Find(name);
+  if (column < 0) return;
+  const ScalarPtr value = ValueSpelled(text, HeldType(file.reader().schema()->field(column)->type()));
+  if (!value || StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value))
+    return;
+  throw Error(ErrorKind::kInput,
+              std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
+                          Quote(name), file.file().url(), Quote(name + "=" + text)),
+              "rename the column or the folders' key");
+}
+
+}  // namespace nearjoin::table

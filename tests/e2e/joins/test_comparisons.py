@@ -1,0 +1,194 @@
+"""Filters, --where and keys agree on which values are equal, whatever their types."""
+
+import datetime
+import random
+import uuid
+from decimal import Decimal
+
+import duckdb
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, USAGE
+from oracle import make_table, read_rows
+
+UUIDS = [uuid.UUID(int=random.Random(seed).getrandbits(128)) for seed in range(3)]
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def rows(**columns):
+    return make_table([(1.0,)] * len(next(iter(columns.values()))), **columns)
+
+
+def write(name, **columns):
+    pq.write_table(rows(**columns), name)
+
+
+def write_folders(name, values):
+    pq.write_to_dataset(rows(x=values), name, partition_cols=["x"])
+
+
+@pytest.fixture
+def join(nearjoin, tmp_path):
+    """Gives the pairs of ids, or with a `code` the refusal."""
+
+    def run(*options, code=0):
+        tables = ["--queries", "queries", "--base", "base", "--out", "out.parquet"]
+        done = nearjoin.run("join", *tables, *options, code=code)
+        return done.stderr if code else {(row[0], row[2]) for row in read_rows(tmp_path / "out.parquet")}
+
+    return run
+
+
+@pytest.mark.parametrize("real", [np.float64, np.float32, np.float16])
+@pytest.mark.parametrize(
+    "exact", [pa.decimal128(10, 2), pa.decimal128(38, 9), pa.decimal256(70, 35)], ids=str
+)
+def test_a_decimal_equals_its_nearest_float(join, real, exact):
+    prices = [Decimal(cents) / 100 for cents in random.Random(1).sample(range(-9000, 9000), 200)]
+    columns = {"exact": pa.array(prices, exact), "real": np.array([float(price) for price in prices], real)}
+    write("queries", cents=[int(100 * price) for price in prices], **columns)
+    write("base", **columns)
+    equal = {tuple(pair) for pair in np.argwhere(columns["real"][:, None] == columns["real"])}
+    assert join("--where", "base.real = query.exact") == equal
+    assert join("--where", "query.cents * 0.01 = base.real", "--query-where", "real = exact") == equal
+
+
+def test_a_decimal_bounds_the_score(join):
+    write("queries", radius=pa.array([Decimal(radius) for radius in range(20)], pa.decimal128(38, 9)))
+    pq.write_table(make_table(np.arange(1.0, 21)[:, None]), "base")
+    within = {(radius, row) for radius in range(20) for row in range(radius)}
+    assert join("--metric", "l2", "--where", "score < query.radius") == within
+
+
+def test_infinite_dates_and_times_are_equal_and_stay_infinite(join):
+    values = "(VALUES (0, '-infinity'), (1, '2027-01-01'), (2, 'infinity')) t(id, x)"
+    for name, kind in ("queries", "DATE"), ("base", "TIMESTAMP"):
+        duckdb.sql(f"SELECT id, [1]::FLOAT[] AS vector, x::{kind} AS x FROM {values}").write_parquet(name)
+    for condition in "query.x = base.x", "query.x + INTERVAL 1 DAY <= base.x - INTERVAL 1 HOUR":
+        both = "read_parquet('queries') query, read_parquet('base') base"
+        expected = duckdb.sql(f"SELECT query.id, base.id FROM {both} WHERE {condition}").fetchall()
+        assert join("--where", condition) == set(expected)
+
+
+@pytest.mark.parametrize("kind", [pa.float64(), pa.decimal128(38, 0)], ids=str)
+def test_bounds_that_polars_may_have_got_wrong_drop_no_row(join, tmp_path, kind):
+    """The footer is given the writer and the least value that polars 1.44 would write."""
+
+    def stored(value):
+        return np.float64(value).tobytes() if kind == pa.float64() else value.to_bytes(16, signed=True)
+
+    write("queries", x=[0])
+    write("base", x=pa.array([7, -5, 9]).cast(kind))
+    metadata, content = pq.read_metadata("base"), (tmp_path / "base").read_bytes()
+    start, writer = -8 - metadata.serialized_size, metadata.created_by.encode()
+    footer = content[start:].replace(stored(-5), stored(7)).replace(writer, b"Polars".ljust(len(writer)))
+    (tmp_path / "base").write_bytes(content[:start] + footer)
+    assert join("--base-where", "x < 0") == {(0, 1)}
+
+
+@pytest.mark.parametrize("form", [lambda value: value.bytes, lambda value: str(value).encode()])
+def test_a_filter_finds_uuids_among_plain_bytes(join, form):
+    write("queries", x=[0])
+    write("base", x=list(map(form, UUIDS)))
+    assert join("--base-where", f"x = '{UUIDS[0]}'") == {(0, 0)}
+    assert join("--base-where", f"x NOT IN ('{UUIDS[0]}', '{UUIDS[1]}')") == {(0, 2)}
+    assert join("--where", f"'{UUIDS[1]}' != base.x") == {(0, 0), (0, 2)}
+    assert "the bytes that they spell" in join("--base-where", f"x < '{UUIDS[0]}'", code=USAGE)
+
+
+@pytest.mark.parametrize("rule", [("--match-on", "x"), ("--where", "query.x = base.x")])
+def test_bytes_meet_uuids_and_no_text(join, rule):
+    write("base", x=[value.bytes for value in UUIDS])
+    write("queries", x=pa.array([UUIDS[1].bytes], pa.uuid()))
+    assert join(*rule) == {(0, 1)}
+    write("queries", x=[str(UUIDS[1])])
+    assert "binary" in join(*rule, code=USAGE)
+
+
+def test_a_key_of_only_nulls_fits_any_type(join):
+    write("queries", x=pa.nulls(1))
+    write("base", x=[1, None])
+    assert join("--match-on", "x") == set()
+    assert join("--differ-on", "x") == {(0, 0), (0, 1)}
+
+
+@pytest.mark.parametrize(
+    ("queries", "base", "condition", "pairs"),
+    [
+        (["09"], ["07", "08", "10"], "base.x >= query.x - 1", {(0, 1), (0, 2)}),
+        (["0.5"], ["1.0", "1.5"], "base.x = query.x * 3", {(0, 1)}),
+        (["9"], ["08", "09", "10"], "base.x <= query.x", {(0, 0), (0, 1)}),
+        (["7"], ["007", "008"], "base.x = query.x + 0", {(0, 0)}),
+        (["7"], ["7", "other"], "base.x = query.x", {(0, 0)}),
+        (["a"], ["7", "10", "b"], "base.x < query.x", {(0, 0), (0, 1)}),
+    ],
+)
+def test_folders_of_two_tables_are_compared(join, queries, base, condition, pairs):
+    write_folders("queries", queries)
+    write_folders("base", base)
+    assert join("--where", condition) == pairs
+
+
+@pytest.mark.parametrize(
+    ("queries", "base", "option", "condition"),
+    [
+        (["1.1"], ["1.10"], "--where", "base.x = query.x"),
+        (["7"], ["007"], "--where", "base.x NOT IN (query.x, 1)"),
+        (["1.1"], ["1.1", "1.10"], "--where", "base.x <= query.x"),
+        (["10.5"], ["9.5", "NaN"], "--where", "base.x < query.x"),
+        (["10.5"], ["9.5"], "--where", "base.x < query.x OR base.x = '1'"),
+        (["1"], ["9.5", "None"], "--base-where", "x < '10'"),
+        (["1"], ["2027-01-01T09:00:00", "NaT"], "--base-where", "x = '2027-01-01 09:00:00'"),
+    ],
+)
+def test_folders_whose_spellings_and_values_disagree_are_refused(join, queries, base, option, condition):
+    write_folders("queries", queries)
+    write_folders("base", base)
+    assert "folder" in join(option, condition, code=USAGE)
+
+
+@pytest.mark.parametrize("night", ["x = '2027-01-09'", "x IS NULL"])
+def test_folders_of_dates_take_an_interval_beside_no_values(join, night):
+    write_folders("queries", ["2027-01-02", None])
+    write_folders("base", ["2027-01-02"])
+    assert join("--query-where", night, "--where", "base.x + INTERVAL 7 DAY >= query.x") == set()
+
+
+def test_a_folder_that_sums_up_a_column_of_its_name_is_refused(join, tmp_path):
+    (tmp_path / "base/day=2027-01-05").mkdir(parents=True)
+    write("base/day=2027-01-05/rows", day=[datetime.datetime(2027, 1, 5, hour) for hour in (0, 1)])
+    write("queries", day=[datetime.datetime(2027, 1, 5)])
+    for rule in ("--base-where", "day = '2027-01-05'"), ("--match-on", "day"):
+        assert "unclear which column" in join(*rule, code=INPUT)
+    assert join() == {(0, 0), (0, 1)}
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [0.1, 2.5],
+        ["007", "a b"],
+        [True, False],
+        [Decimal("1.50"), Decimal("-2.00")],
+        [datetime.date(2027, 1, day) for day in (4, 5)],
+        [datetime.datetime(2027, 1, 4, hour, 0, 0, 5) for hour in (4, 5)],
+        pa.array([0, 10**9], pa.timestamp("ms", "Asia/Tokyo")),
+    ],
+)
+def test_files_may_repeat_their_folders_value(join, values):
+    pl.from_arrow(rows(x=values)).write_parquet("base", partition_by="x")
+    write("queries", x=values)
+    assert join("--where", "base.x = query.x") == {(0, 0), (1, 1)}
+
+
+def test_the_hint_for_missing_ids_leaves_the_other_table_alone(join):
+    pq.write_table(rows(x=[5]).drop_columns("id"), "queries")
+    write("base", x=[5])
+    assert '--query-id-column with one of "x", or pass --query-row-ids' in join(code=INPUT)
