@@ -129,7 +129,7 @@ def test_a_write_is_repeated_until_the_store_confirms_it(nearjoin, minio, bucket
     assert rows_at(minio, f"{bucket}/out.parquet") == EXPECTED
 
 
-@pytest.mark.parametrize("after", range(3))
+@pytest.mark.parametrize("after", range(8))
 @pytest.mark.parametrize("spoil", [deny, redirect, show_page])
 def test_a_later_result_that_cannot_be_seen_is_kept(nearjoin, minio, bucket, join, spoil, after):
     out = f"{bucket}/out.parquet"
