@@ -168,9 +168,10 @@ class Result:
         )
         paths = ([spec["url"], *spec.get("more_urls", ())] if spec else [] for spec in specs)
         versions = [(each.get("version"), spec.get("scan")) for each, spec in zip(read, specs, strict=True)]
-        if not are_same_paths(*paths) or versions[0] != versions[1]:
+        has_ids = self.report["query_id_column"] or self.report["base_id_column"]
+        if has_ids or not are_same_paths(*paths) or versions[0] != versions[1]:
             raise UsageError(
-                "the ids are row numbers of two tables, so one number may name two rows",
+                "the ids are row numbers of two tables, or of one side only, so one number may name two rows",
                 "pass one object as both queries and base, or give both tables ids",
             )
 

@@ -118,6 +118,8 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
 
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         table = table.to_reader()
+    if isinstance(table, pa.RecordBatchReader):
+        return _in_pieces(table.schema, _own_batches(table))
     if not hasattr(table, "__arrow_c_stream__"):
         return None
     try:
@@ -126,6 +128,14 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
         vectors = pa.table({"vector": pa.chunked_array(table)})
         return _in_pieces(vectors.schema, vectors.to_batches())
     return _in_pieces(reader.schema, reader)
+
+
+def _own_batches(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+    """Arrow's C stream would turn a generator's Ctrl-C into an error too."""
+    try:
+        yield from reader
+    except Exception as error:
+        raise ValueError(str(error)) from error
 
 
 def _in_pieces(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:

@@ -591,3 +591,11 @@ def test_exclude_self_looks_at_files_in_the_catalogs_s3(tmp_path, minio, monkeyp
     assert_nearest(result, BASE[:9], allowed=~np.eye(9, len(BASE), dtype=bool))
     with pytest.raises(nearjoin.UsageError, match="row numbers"):
         nearjoin.join(table.scan().select("vector"), ROWS, exclude_self=True)
+
+
+def test_a_filter_does_not_hide_an_equality_delete(tmp_path):
+    table, shop = in_three_files(tmp_path), {3: (9).to_bytes(8, "little")}
+    entry = {"content": EQUALITY, "equality_ids": [1], "lower_bounds": shop, "upper_bounds": shop}
+    table = commit(table, [write(table, "parquet", b"rows") | {"record_count": 1} | entry])
+    with pytest.raises(nearjoin.InputError, match="equality deletes"):
+        nearjoin.join(QUERIES, table.scan("shop < 2"))

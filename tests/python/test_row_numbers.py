@@ -130,3 +130,9 @@ def test_one_table_by_its_row_numbers_and_by_its_ids():
         nearjoin.join(rows, rows, 1, query_row_ids=True, exclude_self=True)
     pairs = nearjoin.join(BASE, BASE, 1, query_row_ids=True, exclude_self=True).to_arrow()
     assert not (pairs["query_id"].to_numpy() == pairs["base_id"].to_numpy()).any()
+
+
+def test_groups_do_not_link_row_numbers_with_ids(tmp_path):
+    pq.write_table(make_table(BASE[:3], [2, 0, 1]), path := tmp_path / "rows.parquet")
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(path, path, 1, query_row_ids=True).groups()

@@ -399,3 +399,15 @@ def test_threads_may_share_a_duckdb_connection():
     with ThreadPoolExecutor(4) as threads:
         results = list(threads.map(lambda base: nearjoin.join([[1e6]], base, 1, metric="l2"), tables))
     assert [result.to_numpy().base_ids.item() for result in results] == [499_999] * 4
+
+
+@pytest.mark.parametrize(
+    ("fault", "seen"), [(KeyboardInterrupt, KeyboardInterrupt), (KeyError, nearjoin.InputError)]
+)
+def test_a_readers_generator_that_is_stopped(fault, seen):
+    def batches():
+        yield from make_table(BASE).to_batches()
+        raise fault
+
+    with pytest.raises(seen):
+        nearjoin.join(QUERIES, pa.RecordBatchReader.from_batches(make_table(BASE).schema, batches()))

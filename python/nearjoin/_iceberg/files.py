@@ -1,6 +1,6 @@
 """The data files of a scan, each with what deletes rows from it. Only manifests are read."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from pyiceberg import manifest as manifests
@@ -83,6 +83,13 @@ def _encrypted(name: str) -> InputError:
     return InputError(f"{name} is an encrypted Iceberg table, which nearjoin cannot read")
 
 
+class _Planner(ManifestGroupPlanner):
+    def _build_metrics_evaluator(self) -> Callable[[Any], bool]:
+        """A delete file's statistics are not those of the rows that it deletes."""
+        may_match = super()._build_metrics_evaluator()
+        return lambda file: file.content != manifests.DataFileContent.DATA or may_match(file)
+
+
 def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
     """PyIceberg gives a data file every Puffin file of its partition, so vectors are matched here."""
     may_have_vectors = isinstance(scan, DataScan) and scan.table_metadata.format_version >= FIRST_WITH_VECTORS
@@ -93,7 +100,7 @@ def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
         [manifest for manifest in listed if manifest.content == ManifestContent.DELETES],
     )
     vectors = {path: vector for some in found for path, vector in some.items()}
-    if not vectors:
+    if not isinstance(scan, DataScan) or (not vectors and scan._should_use_server_side_planning()):
         return list(scan.plan_files()), {}
 
     def is_left_to_pyiceberg(entry: Any) -> bool:
@@ -102,9 +109,9 @@ def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
             del vectors[entry.data_file.file_path]
         return bool(entry.data_file.file_format != FileFormat.PUFFIN)
 
-    planner = ManifestGroupPlanner(
-        scan.table_metadata, scan.io, scan.row_filter, scan.case_sensitive, scan.options
-    )
+    snapshot = scan.snapshot()
+    listed = listed or (snapshot.manifests(scan.io) if snapshot else [])
+    planner = _Planner(scan.table_metadata, scan.io, scan.row_filter, scan.case_sensitive, scan.options)
     return list(planner.plan_files(listed, is_left_to_pyiceberg)), vectors
 
 
