@@ -1,0 +1,86 @@
+// Holds each message and record to its version. A changed one needs a new version, and a new line here.
+#include <gtest/gtest.h>
+
+#include <format>
+#include <map>
+#include <ranges>
+
+#include "base/hash.h"
+#include "cluster/client.pb.h"
+#include "cluster/messages.pb.h"
+#include "exchange/exchange.pb.h"
+#include "ivf/ivf.pb.h"
+#include "job/offer.pb.h"
+#include "job/opening.pb.h"
+#include "join/tile.pb.h"
+#include "kmeans/tree.pb.h"
+#include "partition/training.pb.h"
+#include "plan/approx.pb.h"
+#include "plan/build.h"
+#include "plan/job.pb.h"
+#include "plan/plan.pb.h"
+#include "plan/records.h"
+#include "table/listing.pb.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin {
+namespace {
+
+using Definitions = std::map<std::string_view, std::string>;
+
+void Collect(const google::protobuf::Descriptor& type, Definitions& all) {
+  if (!all.emplace(type.full_name(), type.DebugString()).second) return;
+  for (int number = 0; number < type.field_count(); ++number) {
+    if (const auto* inner = type.field(number)->message_type()) Collect(*inner, all);
+    if (const auto* values = type.field(number)->enum_type())
+      all[values->full_name()] = values->DebugString();
+  }
+}
+
+void ExpectKnown(std::string_view name, uint32_t version, const Definitions& definitions) {
+  static const std::map<std::string, uint32_t> kKnown = {
+      {"Plan 6", 0x565c004d},        {"Progress 6", 0x32a197a6},      {"Leadership 6", 0x22357b93},
+      {"Outcome 2", 0x9ea8e44},      {"Ending 2", 0xc8590d7b},        {"History 1", 0xc008d348},
+      {"ResultOffer 1", 0x6ef10a61}, {"IndexManifest 5", 0xc915ae53}, {"messages 6", 0x1c685c67},
+  };
+  uint64_t hash = 0;
+  for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
+  const auto fingerprint = static_cast<uint32_t>(hash);
+  const auto known = kKnown.find(std::format("{} {}", name, version));
+  ASSERT_NE(known, kKnown.end()) << std::format("add {{\"{} {}\", {:#x}}},", name, version, fingerprint);
+  EXPECT_TRUE(known->second == fingerprint) << name << " has changed, so raise its version from " << version;
+}
+
+TEST(Versions, RecordsChangeOnlyWithThem) {
+  const auto expect_known = [](const google::protobuf::Message& record) {
+    Definitions definitions;
+    Collect(*record.GetDescriptor(), definitions);
+    ExpectKnown(record.GetDescriptor()->name(), FormatVersionOf(record), definitions);
+  };
+  expect_known(Plan());
+  expect_known(Progress());
+  expect_known(Leadership());
+  expect_known(Outcome());
+  expect_known(Ending());
+  expect_known(History());
+  expect_known(ResultOffer());
+  expect_known(IndexManifest());
+}
+
+// Many messages travel as bytes within others, so whole files count.
+TEST(Versions, MessagesChangeOnlyWithTheGeneration) {
+  Definitions definitions;
+  for (const auto* type :
+       {Request::descriptor(), FinishedTask::descriptor(), Selection::descriptor(), Fit::descriptor(),
+        ResultOffer::descriptor(), Opening::descriptor(), Floors::descriptor(), StoredTree::descriptor(),
+        TrainingTop::descriptor(), StoredLists::descriptor(), Tuning::descriptor(), Layout::descriptor(),
+        StoredListing::descriptor(), PlannedScan::descriptor()}) {
+    const auto* file = type->file();
+    for (int number = 0; number < file->message_type_count(); ++number)
+      Collect(*file->message_type(number), definitions);
+  }
+  ExpectKnown("messages", kBuildGeneration, definitions);
+}
+
+}  // namespace
+}  // namespace nearjoin

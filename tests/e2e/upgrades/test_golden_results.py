@@ -1,0 +1,38 @@
+"""Builds of one generation share a job's work, so an answer may change only together with the generation."""
+
+import json
+
+import numpy as np
+import pytest
+from oracle import make_table, write_inputs
+
+JOINS = {
+    "exact": (32, []),
+    "l2": (32, ["--metric", "l2"]),
+    "nprobe": (32, ["--approx", "--lists", 40, "--nprobe", 2]),
+    "recall": (32, ["--approx", "--recall", 0.8]),
+    "long vectors": (192, ["--approx", "--recall", 0.8, "--lists", 20]),
+}
+DIGESTS = {
+    6: {
+        "exact": "2da6159c5475d058",
+        "l2": "6fce00a10360367a",
+        "long vectors": "111d860e158963c4",
+        "nprobe": "86b9d3c82d319bc6",
+        "recall": "5ec69e2106f2f421",
+    },
+}
+
+
+@pytest.mark.parametrize("name", JOINS)
+def test_an_answer_changes_only_with_the_generation(nearjoin, tmp_path, name):
+    dims, options = JOINS[name]
+    # Integers and NumPy's frozen generator give the same rows everywhere.
+    draw = np.random.RandomState(1).randint
+    rows = (draw(-9, 10, (30_000, 6)) @ draw(-9, 10, (6, dims)) + draw(-40, 41, (30_000, dims))).astype("f4")
+    nearjoin.run(
+        *write_inputs(tmp_path, make_table(rows[20_000:]), make_table(rows[:20_000])), "-k", 3, *options
+    )
+    (plan,) = (tmp_path / "out").rglob("plan.json")
+    generation = json.loads(plan.read_text())["format_version"]
+    assert nearjoin.json("digest", tmp_path / "out")["digest"] == DIGESTS[generation].get(name)
