@@ -67,6 +67,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [An output over many nights, and checks in parts](many-nights.md)
 - [Vectors as they are stored](packed-vectors.md) (`--vector-type`)
 - [Checksums: a chain from the footer to each page](checksums.md)
+- [What proves each deletion and each ending](deletions-and-endings.md)
+- [Checking saved work by its content](saved-work.md)
 
 ## The store
 
@@ -80,6 +82,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 ## Python and other schedulers
 
 - [The Python package runs the program](python.md)
+- [What Python deletes, and which endings it tells](python-deletions-and-endings.md)
 - [Workers borrowed from Spark and Ray](borrowed-workers.md)
 
 ## Memory and scratch

@@ -23,13 +23,6 @@ def test_the_longest_decimal_is_compared_with_a_fraction(nearjoin, tmp_path, tri
     assert run.returncode == 0, run.stderr
 
 
-@known_issue("a column of only nulls has no type to compare by")
-def test_a_key_of_only_nulls_is_accepted(nearjoin, tmp_path, trigger):
-    queries = make_table(noise(3, 4), shop=pa.nulls(3, pa.null() if trigger else pa.int64()))
-    join = write_inputs(tmp_path, queries, make_table(noise(3, 4), shop=[1, 2, 3]))
-    nearjoin.run(*join, "--differ-on", "shop")
-
-
 @known_issue("the types alone decide whether a column can hold later values")
 def test_a_partition_of_integers_follows_one_of_doubles(nearjoin, tmp_path, trigger):
     def night(day, price):

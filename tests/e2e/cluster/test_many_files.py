@@ -103,7 +103,8 @@ def test_bad_options_are_refused_as_in_one_process(nearjoin, cluster, join, tmp_
     job = [*join, *options, "--out", tmp_path / "out", "--job-id", "refused", "--quiet"]
     alone = nearjoin.run(*job, code=None)
     assert alone.returncode in (USAGE, INPUT)
-    assert nearjoin.run(*job, "--cluster", cluster.file, code=alone.returncode).stderr == alone.stderr
+    refusal = alone.stderr.replace("--out /no", f"--out /no --cluster {cluster.file}")
+    assert nearjoin.run(*job, "--cluster", cluster.file, code=alone.returncode).stderr == refusal
     assert not (tmp_path / "out").exists()
     assert not list(cluster.folder.rglob("jobs/refused"))
 

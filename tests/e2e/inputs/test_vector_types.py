@@ -106,7 +106,7 @@ def test_random_forms_equal_brute_force(nearjoin, cluster, tmp_path, seed):
     dims = int(rng.integers(1, length * per_value + 1)) if kind is None or rng.integers(2) else None
     spoils = bool(rng.integers(2))
     job = [*reading(kind, dims, str(rng.choice(["cosine", "l2", "dot"]))), "--out", tmp_path / "out", "-k", K]
-    tables = []
+    tables, signs = [], []
     for name, rows in (("queries", 40), ("base", 600)):
         container = rng.choice(["parquet", "parquet", "ipc", "delta"])
         forms = ["signed list"] if kind in ("bfloat16", "bits") else []
@@ -115,9 +115,11 @@ def test_random_forms_equal_brute_force(nearjoin, cluster, tmp_path, seed):
         else:
             forms += ["list", "fixed list"] + ["binary", "large", "view", "fixed", "dictionary"] * bool(kind)
         values = stored_values(rng, kind, rows, length)
-        column, valid = random_column(
-            rng, values, kind, rng.choice(forms), dims and -(-dims // per_value), spoils
-        )
+        form = rng.choice(forms)
+        if kind == "bits":  # Both tables must have one sign.
+            signs.append(form == "signed list")
+            form = form if signs[-1] == signs[0] else forms[0 if signs[0] else 1]
+        column, valid = random_column(rng, values, kind, form, dims and -(-dims // per_value), spoils)
         plain = make_table(
             meant(values, kind)[:, :dims], rng.permutation(rows), shop=rng.integers(0, 3, rows)
         )
