@@ -15,6 +15,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Baseline](baseline.md) (the first version that did the whole job)
 - [Making the peers hard to beat](peers.md) (how Faiss and others were tuned, and the races against them)
 - [Checking saved work by its content](saved-work.md)
+- [Holding an index to its base's rows](index-row-sums.md)
 
 ## The exact kernel
 
@@ -69,6 +70,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Checksums: a chain from the footer to each page](checksums.md)
 - [What proves each deletion and each ending](deletions-and-endings.md)
 - [Checking saved work by its content](saved-work.md)
+- [Holding an index to its base's rows](index-row-sums.md)
 
 ## The store
 

@@ -18,6 +18,9 @@ All digests were equal. The later program has other fixes too, and S3 was not ti
 | A table | 0.71, 0.78, 0.79 (1.95, 2.02, 2.03) | 0.78, 0.70, 0.84 (2.17, 1.98, 2.16) |
 | One file | 0.82, 1.03, 0.94 (2.03, 2.30, 2.10) | 0.91, 0.88, 0.95 (2.15, 2.13, 2.27) |
 
+Among 1,000 simulated workers the check takes the leader at least 50 s. There, tiny parts are timed as the large ones that they stand for, so the bound does not apply.
+The report first counted that as scoring, which failed the test of a late silent quarter. It now counts as committing, and the job is no quicker.
+
 **Remainder.** An index, and a table's parts past that bound, are checked only by their readers. The workers would have to share that reading.
 
 A short `VACUUM` can still delete a part after the last look at it (`tests/known_issues/test_late_vacuum.py`). It chose its files before the entry, and may delete them at any later time,

@@ -482,6 +482,7 @@ Detached Scheduler::SaveProgress() {
 Detached Scheduler::CheckParts() {
   if (std::exchange(checking_parts_, true)) co_return;
   crew_.NoteAllDone();
+  const JobStatus status = Status();  // Scoring has ended, and the checks count as committing.
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
   const auto found = co_await scope_.Persist(
@@ -495,7 +496,7 @@ Detached Scheduler::CheckParts() {
   if (!found) co_return scope_.After(0, hooks_.on_unseen_output);
   const std::vector<Task>& missing = *found;
   try {
-    if (missing.empty()) co_return Propose(Success(plan_, *receipts, Status()));
+    if (missing.empty()) co_return Propose(Success(plan_, *receipts, status));
   } catch (const Error& error) {
     co_return Fail(ToFailure(error));
   }

@@ -13,6 +13,7 @@ from deltalake import write_deltalake
 from harness import INPUT
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, rows_of, write_inputs
+from peaks import npy_tables
 from s3_front import in_regions, s3_front
 
 VECTORS = np.random.default_rng(3).normal(size=(70, 4)).astype(np.float32)
@@ -179,3 +180,21 @@ def test_a_download_has_nothing_of_the_reply_that_named_its_region(nearjoin, min
     with s3_front(minio, behaviour) as env:
         nearjoin.run(*join(f"{bucket}/lake"), env=env)
     assert read_rows(tmp_path / "out.parquet") == EXPECTED
+
+
+def test_an_index_is_read_although_every_long_download_breaks(nearjoin, minio, tmp_path):
+    limit = 200_000
+
+    def break_downloads(exchange):
+        status, headers, body = exchange.ask_minio()
+        if len(body) > limit:
+            body, exchange.close_connection = body[:limit], True
+        exchange.answer(status, headers, body)
+
+    tables, index = npy_tables(tmp_path, 100, 20_000, 64), f"{minio.new_bucket()}/index"
+    nearjoin.run("index", *tables[2:], "--out", index, "--lists", 1000, "--threads", 2, env=minio.env)
+    job = ["join", *tables, "--index", index, "--approx", "--nprobe", 8, "--threads", 2]
+    nearjoin.run(*job, "--out", tmp_path / "calm", env=minio.env)
+    with s3_front(minio, break_downloads) as env:
+        nearjoin.run(*job, "--out", tmp_path / "out", env=env)
+    assert read_rows(tmp_path / "out") == read_rows(tmp_path / "calm")
