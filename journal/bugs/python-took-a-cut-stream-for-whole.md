@@ -7,7 +7,7 @@
 **Cause.** Both libraries' streams then end as if they had no more rows.
 
 **Fix.** A lazy frame goes through `sink_batches`, which raises the panic. A process copies one query's rows at a time. The caller's
-own query in another thread can still end a stream of DuckDB 1, unseen.
+query in another thread has [its own entry](python-took-a-cut-relation-for-whole.md).
 
 **Test.** `test_a_lazy_frame_that_panics_is_not_cut_short`, `test_threads_may_share_a_duckdb_connection`.
 

@@ -22,6 +22,7 @@ DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
 DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
 DUCKDB_ENDLESS_INTEGER = re.compile(r"\b(BIGNUM|VARINT)(?=$|[\[,)])")
 DUCKDB_BITS = re.compile(r"\bBIT(?=$|[\[,)])")
+DUCKDB_WITH_WHOLE_STREAMS = 2  # From this version on, it refuses a query beside an open stream.
 LANCE_SAMPLE_ROWS = 16  # They tell how wide the rows are.
 LANCE_BATCHES_HELD = 8  # Or more, whatever its settings say.
 # Searches fetch their rows late anyway, a fast one needs its index, and deleted rows cannot be fetched.
@@ -308,12 +309,35 @@ def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Ta
     try:
         # A relation of its own, since the caller's would go on after any rows that it has fetched.
         relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
-        if hasattr(relation, "to_arrow_reader"):
-            relation = relation.to_arrow_reader(QUERY_BATCH_ROWS)  # Its own batches have a million rows.
-        reader = pa.RecordBatchReader.from_stream(relation)
-        yield from _in_pieces(reader.schema, reader)
+        may_be_cut = int(sys.modules["duckdb"].__version__.partition(".")[0]) < DUCKDB_WITH_WHOLE_STREAMS
+        yield from _run_to_marked_end(relation) if may_be_cut else _run_relation(relation)
     except (OSError, sys.modules["duckdb"].ConversionException) as error:  # Arrow's stream gives the first.
         raise ValueError(*error.args) from error
+
+
+def _run_relation(relation: Any) -> Iterator[pa.Table]:
+    if hasattr(relation, "to_arrow_reader"):
+        relation = relation.to_arrow_reader(QUERY_BATCH_ROWS)  # Its own batches have a million rows.
+    reader = pa.RecordBatchReader.from_stream(relation)
+    return _in_pieces(reader.schema, reader)
+
+
+def _run_to_marked_end(relation: Any) -> Iterator[pa.Table]:
+    """Any other query of its connection ends the stream without an error, so an added row must come last."""
+    width = len(relation.columns)
+    last = relation.limit(0).aggregate("count(*)").project("NULL, " * width + "true")
+    # The window keeps that row last, whatever the connection's settings.
+    marked = (
+        relation.project("*, false AS nearjoin_end")
+        .union(last)
+        .project("* REPLACE (nearjoin_end AND row_number() OVER () > 0 AS nearjoin_end)")
+    )
+    has_ended = False
+    for piece in _run_relation(marked):
+        has_ended = len(piece) > 0 and piece[width][-1].as_py()
+        yield piece.remove_column(width).slice(0, len(piece) - has_ended)
+    if not has_ended:
+        raise ValueError("another query of its connection has ended it", "give each thread its own cursor()")
 
 
 def _sink_polars(frame: Any) -> Iterator[pa.RecordBatch]:

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <format>
+#include <set>
 
 #include "delta/columns.h"
 #include "delta/schema.h"
@@ -17,6 +18,9 @@ namespace nearjoin {
 namespace {
 
 using FieldPointer = std::shared_ptr<arrow::Field>;
+
+// In the metadata of a column with durations, which Iceberg holds as bare numbers.
+constexpr const char* kUnitsKey = "nearjoin.units";
 
 // Iceberg has all of Delta's storable types but the small integers.
 FieldPointer WithNewIds(const FieldPointer& storable, int32_t& last_id) {
@@ -64,6 +68,26 @@ bool MayBeNull(const std::string& column, const JobSpec& spec) {
   return column != "query_id";
 }
 
+std::string NotedUnits(const arrow::Field& field) {
+  return field.metadata() ? field.metadata()->Get(kUnitsKey).ValueOr("") : "";
+}
+
+FieldPointer WithUnits(const FieldPointer& field, const std::string& units) {
+  if (units == NotedUnits(*field)) return field;
+  return field->WithMergedMetadata(arrow::key_value_metadata({kUnitsKey}, {units}));
+}
+
+// Iceberg knows each field, at any depth, by its path with dots.
+void ClaimNames(const std::string& name, const arrow::DataType& type, std::set<std::string>& taken) {
+  if (!taken.insert(name).second) {
+    throw Error(ErrorKind::kUsage, std::format("Iceberg would have two fields named '{}'", name),
+                "rename the column or field that has a dot in its name");
+  }
+  for (const auto& inner : (type.id() == arrow::Type::MAP ? *type.field(0)->type() : type).fields())
+    ClaimNames(name + "." + (type.id() == arrow::Type::LIST ? "element" : inner->name()), *inner->type(),
+               taken);
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Schema> FitToIceberg(const arrow::Schema& columns, const JobSpec& spec) {
@@ -74,12 +98,18 @@ std::shared_ptr<arrow::Schema> FitToIceberg(const arrow::Schema& columns, const 
   arrow::FieldVector unfilled = table::SchemaFromBytes(spec.iceberg().columns())->fields();
   int32_t last_id = spec.iceberg().last_field_id();
   arrow::FieldVector fitted;
+  std::set<std::string> names;
+  for (const FieldPointer& stored : unfilled) ClaimNames(stored->name(), *stored->type(), names);
+  delta::Units units_of = delta::UnitsOf(columns);
   for (const FieldPointer& column : columns.fields()) {
+    const std::string& units = units_of[column->name()];
     const auto found = std::ranges::find_if(
         unfilled, [&](const auto& field) { return absl::EqualsIgnoreCase(field->name(), column->name()); });
     if (found == unfilled.end()) {
-      fitted.push_back(column->type()->id() == arrow::Type::NA ? column
-                                                               : WithNewIds(Storable(column), last_id));
+      fitted.push_back(column->type()->id() == arrow::Type::NA
+                           ? column
+                           : WithUnits(WithNewIds(Storable(column), last_id), units));
+      ClaimNames(column->name(), *fitted.back()->type(), names);
       continue;
     }
     const FieldPointer stored = std::move(*found);
@@ -92,7 +122,12 @@ std::shared_ptr<arrow::Schema> FitToIceberg(const arrow::Schema& columns, const 
     }
     if (!stored->nullable() && MayBeNull(column->name(), spec))
       throw misfit(*stored, "is required, and the result may have nulls there", "make it optional");
-    fitted.push_back(stored->WithName(column->name()));
+    const std::string noted = NotedUnits(*stored);
+    if (spec.has_partition() && !units.empty() && !noted.empty() && units != noted) {
+      throw misfit(*stored, std::format("holds {}, and the result has {}", noted, units),
+                   "cast the column in the input, or drop it from the table");
+    }
+    fitted.push_back(WithUnits(stored->WithName(column->name()), units));
   }
   for (const FieldPointer& stored : unfilled) {
     if (spec.has_partition() && stored->name() == spec.partition().key()) {

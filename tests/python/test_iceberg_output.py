@@ -607,3 +607,55 @@ def test_uuids_as_ids(kind):
     assert (
         table.scan().to_arrow().sort_by("query_id")["base_id"].to_pylist() == pa.array(ids, kind).to_pylist()
     )
+
+
+def with_a_minute(table, unit, **options):
+    minute = pa.array([60], pa.duration("s")).cast(pa.duration(unit))
+    rows = make_table(BASE[:1], wait=minute)
+    nearjoin.join(rows, rows, base_columns="wait", out=table, **options)
+
+
+def waits(table):
+    return table.refresh().scan().to_arrow()["base_wait"].to_pylist()
+
+
+def test_partitions_keep_to_one_unit_of_time():
+    table = daily_table()
+    with_a_minute(table, "s", partition={"day": 1})
+    with_a_minute(table, "s", partition={"day": 2})
+    with pytest.raises(nearjoin.UsageError, match=r"holds duration\[s\], and the result has duration\[ms\]"):
+        with_a_minute(table, "ms", partition={"day": 3})
+    assert waits(table) == [60, 60]
+    table.update_schema().delete_column("base_wait").commit()
+    with_a_minute(table, "ms", partition={"day": 3})
+    assert set(waits(table)) == {None, 60_000}
+
+
+def test_a_unit_of_time_that_comes_first_while_a_job_runs():
+    table = new_table(RESULT | {"day": pa.int32(), "base_wait": pa.int64()}, {"day": "identity"})
+    at_next_commit(table, lambda commit: (with_a_minute(table, "s", partition={"day": 1}), commit()))
+    with pytest.raises(nearjoin.InputError, match="no longer fit: base_wait"):
+        with_a_minute(table, "ms", partition={"day": 2})
+    assert waits(table) == [60]
+
+
+def test_a_job_that_replaces_all_rows_may_change_the_unit_of_time():
+    table = new_table()
+    with_a_minute(table, "s")
+    with_a_minute(table, "ms")
+    assert waits(table) == [60_000]
+    assert table.properties["nearjoin.units.5"] == "duration[ms]"
+
+
+@pytest.mark.parametrize(
+    ("name", "nested"),
+    [("a.b", [{"b": 1}]), ("a.element", [[1]]), ("a.value", CARRIED["counts"][:1])],
+)
+def test_two_fields_with_one_path_are_refused_before_any_work(name, nested):
+    table, rows = new_table(), make_table(BASE[:1], a=nested, **{name: [2]})
+    with pytest.raises(nearjoin.UsageError, match=f"two fields named 'base_{name}'"):
+        nearjoin.join(rows, rows, base_columns=["a", name], out=table, patience=1)
+    assert not stored()
+    nearjoin.join(rows, rows, base_columns=[name], out=table)
+    with pytest.raises(nearjoin.UsageError, match=f"two fields named 'base_{name}'"):
+        nearjoin.join(rows, rows, base_columns=["a"], out=table, patience=1)

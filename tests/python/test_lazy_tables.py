@@ -161,7 +161,7 @@ OPENERS = {
     "dataset": "import pyarrow.dataset\nbase = pa.dataset.dataset('rows')",
     "union": "import pyarrow.dataset\nbase = pa.dataset.dataset([pa.dataset.dataset('rows')])",
     "polars": "import polars\nbase = polars.scan_parquet('rows')",
-    # DuckDB holds a row group on each of its threads.
+    # The allocator keeps some freed pages for each of DuckDB's threads.
     "duckdb": "import duckdb\nbase = duckdb.connect(config={'threads': 1}).read_parquet('rows/0.parquet')",
     "lance": "import lance\nbase = lance.dataset('lance')",
     "sorted lance": "import lance\nbase = lance.dataset('lance', default_scan_options={'order_by': ['id']})",
@@ -235,7 +235,6 @@ def test_a_lance_filter_on_the_vectors_stays_within_memory(tmp_path):
     assert growth <= 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB holds a row group on each thread")
 def test_a_duckdb_relation_on_many_threads_stays_within_memory(tmp_path):
     dims = 3072
     piece = make_table(np.ones((LARGE_VALUES // PIECES // dims, dims)))

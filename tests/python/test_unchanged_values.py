@@ -3,6 +3,7 @@
 import datetime
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from zoneinfo import ZoneInfo
 
 import duckdb
@@ -399,6 +400,40 @@ def test_threads_may_share_a_duckdb_connection():
     with ThreadPoolExecutor(4) as threads:
         results = list(threads.map(lambda base: nearjoin.join([[1e6]], base, 1, metric="l2"), tables))
     assert [result.to_numpy().base_ids.item() for result in results] == [499_999] * 4
+
+
+LONG_QUERY = "select range as id, [range::float] as vector from range(500000)"
+
+
+@pytest.mark.parametrize("keeps_order", [True, False])
+def test_a_relation_that_another_query_cuts_short(monkeypatch, keeps_order):
+    connection = duckdb.connect(config={"preserve_insertion_order": keeps_order})
+    connection.sql(LONG_QUERY).create("items")
+    base = connection.table("items")
+    assert nearjoin.join([[1e6]], base, 1).report["base_rows"] == 500_000
+    backwards = base.order("id desc").select("vector")
+    assert nearjoin.join([[7.0]], backwards, 1, metric="l2").to_numpy().base_ids.item() == 499_992
+
+    class InterruptedWriter(pa.ipc.RecordBatchFileWriter):
+        def write_table(self, piece):
+            connection.sql("select 1").fetchall()  # As another thread may.
+            super().write_table(piece)
+
+    monkeypatch.setattr(pa.ipc, "new_file", InterruptedWriter)
+    with pytest.raises(nearjoin.InputError, match="another query of its connection"):
+        nearjoin.join([[1e6]], base, 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="DuckDB 1 ends it exactly as it ends a whole one"
+)
+def test_a_duckdb_reader_that_its_caller_cuts_short():
+    connection = duckdb.connect()
+    reader = connection.sql(LONG_QUERY).to_arrow_reader(1000)
+    batches = (batch for batch in reader if connection.sql("select 1").fetchall())
+    with suppress(nearjoin.InputError):
+        result = nearjoin.join([[1e6]], pa.RecordBatchReader.from_batches(reader.schema, batches), 1)
+        assert result.report["base_rows"] == 500_000
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 """Which Iceberg tables can take a result, and how their columns and partitions change with one."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import date
 from typing import NamedTuple
 
@@ -109,12 +109,16 @@ def schema_with(table: Table, columns: pa.Schema) -> Schema | None:
     misfits = {name for _, name, *_ in _fields(own) - _fields(schema)}
     misfits |= {c.name for c in stored.fields if c.required and c.field_id not in own.field_ids}
     if misfits:
-        raise InputError(
-            f"the columns of {name_of(table)} changed while the job ran, "
-            f"and its files no longer fit: {', '.join(sorted(misfits))}",
-            "run the job again, under a new id",
-        )
+        raise changed_columns_error(table, misfits)
     return schema if new else None
+
+
+def changed_columns_error(table: Table, misfits: Iterable[str]) -> InputError:
+    return InputError(
+        f"the columns of {name_of(table)} changed while the job ran, "
+        f"and its files no longer fit: {', '.join(sorted(misfits))}",
+        "run the job again, under a new id",
+    )
 
 
 def _fields(schema: Schema) -> set[tuple[int, str, bool, str]]:

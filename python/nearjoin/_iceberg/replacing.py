@@ -43,6 +43,7 @@ from nearjoin._errors import InputError
 from nearjoin._iceberg.fitting import find_partition, live_manifests, require_result_table, schema_with
 from nearjoin._iceberg.offers import RUN_NOTE, Offer, turn_property
 from nearjoin._iceberg.syncing import sync
+from nearjoin._iceberg.units import changed_units
 from nearjoin._wording import reword
 
 
@@ -52,10 +53,10 @@ class Replacement:
         self._table = table
         self._offer = offer
         self._folder = folder
-        self._label = label
         self._partition = find_partition(table, [label] if label else [])
         self._new_schema = schema_with(table, offer.columns)
         self._schema = table.schema() if self._new_schema is None else self._new_schema
+        self._properties = changed_units(table, offer) | {turn_property(label): str(offer.turn)}
         self._parent = table.current_snapshot()
         self._parent_id = self._parent.snapshot_id if self._parent else None
         self._id = table.metadata.new_snapshot_id()
@@ -78,7 +79,7 @@ class Replacement:
             update.SetSnapshotRefUpdate(
                 ref_name=MAIN_BRANCH, type=SnapshotRefType.BRANCH, snapshot_id=self._id, **retention
             ),
-            update.SetPropertiesUpdate(updates={turn_property(self._label): str(self._offer.turn)}),
+            update.SetPropertiesUpdate(updates=self._properties),
         ]
         requirements = (
             update.AssertTableUUID(uuid=metadata.table_uuid),

@@ -19,6 +19,7 @@ from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
 from nearjoin._iceberg.places import FOLDER_SUFFIX, metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
 from nearjoin._iceberg.syncing import sync
+from nearjoin._iceberg.units import columns_with_units
 from nearjoin._options import as_arguments
 from nearjoin._output import NOTES, Parts
 from nearjoin._process import LOGGER, Report, if_interrupted
@@ -62,7 +63,7 @@ class IcebergOutput:
             raise UsageError(error.message) from None
         described = {
             "name": name_of(table),
-            "columns": base64.b64encode(table.schema().as_arrow().serialize()).decode(),
+            "columns": base64.b64encode(columns_with_units(table).serialize()).decode(),
             "last_field_id": table.metadata.last_column_id,
         }
         return {"out": folder, "out_table": json.dumps(described), "partition": partition and partition.label}
