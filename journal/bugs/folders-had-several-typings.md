@@ -13,3 +13,6 @@ decimals leave room for arithmetic. A file's column must agree with its folder.
 **Test.** `tests/e2e/joins/test_comparisons.py`.
 
 **Cost.** A column that repeats its folder is read while planning, unless its statistics prove it.
+
+The first fix refused an order beside any word, so codes such as `07`, `9` and `x` no longer compared as text, which the manual promised.
+Now only a word that may stand for a value, such as `NaN`, makes the case unclear.

@@ -1,5 +1,6 @@
 #include "table/listing/partitions.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
@@ -51,15 +52,18 @@ std::shared_ptr<arrow::Scalar> Spelled(const std::string& text, const TypePtr& t
   return LiteralAs({kind, text}, type);
 }
 
-// Such as NaN, None or latest.
-bool IsWord(const std::string& text) { return text.find_first_of("0123456789") == std::string::npos; }
+// What writers make of a number or a time that is missing or infinite.
+bool IsStandIn(const std::string& text) {
+  static const std::set<std::string> kWords{"nan", "nat", "none", "null", "na", "<na>", "inf", "infinity"};
+  return kWords.contains(absl::AsciiStrToLower(absl::StripPrefix(text, "-")));
+}
 
 // Of texts that all spell numbers or times of that type.
 std::vector<std::pair<std::string_view, arrow::Decimal256>> WithValues(const std::set<std::string>& texts,
                                                                        const TypePtr& type) {
   std::vector<std::pair<std::string_view, arrow::Decimal256>> values;
   for (const std::string& text : texts) {
-    if (IsWord(text)) continue;
+    if (IsStandIn(text)) continue;
     values.emplace_back(
         text, IsNumber(type)
                   ? static_cast<const arrow::Decimal256Scalar&>(*Spelled(text, type)).value
@@ -136,7 +140,7 @@ void RequireSameAsText(const std::string& column, const std::set<std::string>& t
                        const std::set<std::string>& others, bool is_ordering) {
   std::set<std::string> all = texts;
   all.insert(others.begin(), others.end());
-  std::erase_if(all, IsWord);
+  std::erase_if(all, IsStandIn);
   const TypePtr type = TypeSpelledBy(all);
   if (!arrow::is_temporal(type->id()) && !(IsNumber(type) && is_ordering)) return;
   const auto other_values = WithValues(others, type);
@@ -151,8 +155,8 @@ void RequireSameAsText(const std::string& column, const std::set<std::string>& t
               "the filter compares the folder {} with the text {}, and as {} they are in another order",
               Quote(std::format("{}={}", column, text)), Quote(std::string(other)),
               IsNumber(type) ? "numbers" : "times"),
-          std::ranges::any_of(texts, IsWord) || std::ranges::any_of(others, IsWord)
-              ? "a folder that is a word makes them all text: leave it out with a glob, or name it NULL"
+          std::ranges::any_of(texts, IsStandIn) || std::ranges::any_of(others, IsStandIn)
+              ? "a folder such as NaN makes them all text: leave it out with a glob, or name it NULL"
               : "write a number without quotes, and compare the folders with no column of text");
     }
   }

@@ -24,7 +24,7 @@ bool AllSpell(const std::set<std::string>& texts, const TypePtr& type);
 // Booleans, numbers, dates or times, if all the texts are of one such kind. Otherwise text.
 TypePtr TypeSpelledBy(const std::set<std::string>& texts);
 
-// For folders that are compared as text, because of quotes or of a word among them. Throws kUsage if one of
+// For folders that are compared as text, because of quotes or of a NaN among them. Throws kUsage if one of
 // them stands to one of the `others` otherwise than the numbers or times that they spell do. Only the
 // equality of numbers goes by their spelling.
 void RequireSameAsText(const std::string& column, const std::set<std::string>& texts,

@@ -351,8 +351,8 @@ def test_parts_break_ties_in_the_order_of_the_paths(nearjoin, tables, in_parts, 
     ("keys", "options"),
     [
         (["2027-01-04", "2027-01-05"], ["--where", "base.key >= query.key - INTERVAL '1' DAY"]),
-        (["07", "10", "90", "x"], ["--where", "base.key <= query.key"]),
-        (["2027-01-05", "2027-01-06 00:00:00", "old"], ["--base-where", "key = '2027-01-05' OR key = 'old'"]),
+        (["07", "10", "9", "x"], ["--where", "base.key <= query.key"]),
+        (["2027-01-05", "2027-01-05 00:00:00", "old"], ["--base-where", "key = '2027-01-05' OR key = 'old'"]),
     ],
     ids=["a part without files", "a part with only numbers", "a filter"],
 )

@@ -97,11 +97,6 @@ def test_a_refresh_follows_a_folder_that_turns_times_into_text(work, ids, rest):
     work.build(*options)
     assert_joins_give(work, base[400:1100], *options)
     add_folder(work, "at=latest", base[1100:])
-    with pytest.raises(AssertionError, match="as times they are in another order"):
-        work.build(*options)
-    with pytest.raises(AssertionError, match="as times they are in another order"):
-        assert_joins_give(work, base, *options)
-    (work.base / "at=2027-01-01T09:00:00").rename(work.base / "at=2027-01-01T10:30:00")
     work.build(*options)
     assert_joins_give(work, base, *options)
 
