@@ -422,9 +422,9 @@ bool Scheduler::GrantWithoutRoom(const Address& worker, uint32_t step) {
 
 void Scheduler::Dispatch() {
   if (proposal_) return;
-  if (board_.done()) CheckParts();
   Place();
   meter_.Observe(board_, placement_ && placement_->Ready(), crew_.members().size(), runtime_.Now());
+  if (board_.done()) CheckParts();
   // When a step finishes, everyone may have new tasks, routes or findings.
   bool has_moved_on = false;
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
