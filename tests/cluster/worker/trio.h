@@ -69,6 +69,7 @@ class Trio : public testing::Test {
     orders.set_job_id(plan.job_id());
     orders.set_state_url(plan.state_url());
     orders.set_store_permits(store_permits);
+    orders.set_loses_blocks(loses_blocks);
     for (const TaskId task : tasks) *orders.add_tasks() = task.ToProto();
     for (uint32_t stripe = 0; std::ranges::count(holders, worker) > 0 && stripe < plan.layout().stripes();
          ++stripe) {
@@ -147,6 +148,7 @@ class Trio : public testing::Test {
   std::vector<Address> holders{"a", "b"};
   std::vector<Address> sources;  // Of the holdings in the next orders.
   uint32_t store_permits = 1;
+  bool loses_blocks = false;
   std::vector<Letter> mail;
 
  private:

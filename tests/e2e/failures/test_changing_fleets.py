@@ -50,6 +50,19 @@ class Night:
         step = [step.get("kind") for step in self.plans()[0]["steps"]].index(kind)
         return list(self.records.glob(f"scratch/*/step-{step}-task-*"))
 
+    def stores_a_waypoint_after_long_tiles(self):
+        """Under churn one is due after 0.1 s of scoring. A pause makes a tile take that long on any CPU."""
+        for worker in self.cluster.workers:
+            self.cluster.pause(worker)
+        time.sleep(0.15)
+        for worker in self.cluster.workers:
+            self.cluster.resume(worker)
+        for _ in range(20):
+            if any(self.records.glob("scratch/*/waypoint-*")):
+                return True
+            time.sleep(0.005)
+        return False
+
     def revision(self, number):
         wait_until(lambda: len(self.plans()) > number)
         return self.plans()[number]
@@ -168,7 +181,7 @@ def test_under_churn_the_sample_and_short_blocks_are_stored(start_cluster, table
     wait_until(night.parts)
     for turn, worker in enumerate(list(cluster.workers)):
         if turn >= 2:
-            wait_until(lambda: list(night.records.glob("scratch/*/waypoint-*")))
+            wait_until(night.stores_a_waypoint_after_long_tiles)
         defects.restart_with(cluster, worker)
     assert night.assert_right()["passes"] == 1
 
