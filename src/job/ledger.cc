@@ -173,6 +173,7 @@ void Ledger::RequireJob(const std::string& job_id) const {
 }
 
 void Ledger::StoreOpened(const Plan& plan) const {
+  Require(plan.format_version() == kBuildGeneration, "a plan to be upgraded before it is revised");
   Plan stored = plan;
   stored.set_fingerprint(Hash(CanonicalBytes(plan)));
   WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), stored);

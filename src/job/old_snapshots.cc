@@ -63,8 +63,8 @@ bool IsTrue(const Pinned& pinned, const table::Listing& listing) {
 }  // namespace
 
 std::optional<Error> DoubtAboutInputs(Store& store, const Plan& plan, Pool& store_pool) {
-  if (plan.format_version() >= kFirstWithTrueSnapshots || !DoubtAboutSnapshots(plan).empty())
-    return std::nullopt;
+  if (const std::string doubt = DoubtAboutSnapshots(plan); !doubt.empty()) return DoubtedJobError(doubt);
+  if (plan.format_version() >= kFirstWithTrueSnapshots) return std::nullopt;
   const auto is_seen = [&](const std::string& url) { return table::FindsAnythingAt(store, url); };
   for (const Pinned& pinned : PinnedBy(plan)) {
     try {

@@ -97,7 +97,7 @@ void LayOutFor(Plan& plan, const Workforce& workers) {
 
 bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative) {
   if (!plan.steps().empty() && (!plan.is_tentative() || Suits(plan, workers))) return false;
-  Plan next = plan;
+  Plan next = UpgradePlan(plan);
   BeginRevision(next);
   next.set_is_tentative(is_tentative);
   try {
@@ -141,7 +141,6 @@ bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   Plan revised = plan;
   const auto output = OpenOutput(store, revised, store_pool);
   try {
-    // Once stored, a revision passes for a plan of this version.
     revised = UpgradePlan(plan);
     // Its commit will find that it is superseded, whatever its types.
     if (output->Pin().latest_submitted_us > plan.submitted_us()) return false;

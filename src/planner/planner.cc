@@ -322,8 +322,8 @@ Plan UpgradePlan(Plan plan) {
     }
   }
   plan.set_format_version(kBuildGeneration);
-  // Its files are yet to be opened, and its steps then make the real plan.
-  if (plan.has_opening()) return plan;
+  // The real plan is made once its files are opened, and it has workers.
+  if (plan.has_opening() || !plan.has_fleet()) return plan;
   plan.clear_heritage();
   plan.clear_steps();
   LayOut(plan);

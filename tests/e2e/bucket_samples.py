@@ -27,6 +27,7 @@ ROOT = f"s3://{BUCKET}"
 K = 3
 JOIN = ["join", "--queries", f"{ROOT}/queries.parquet", "--base", f"{ROOT}/items", "-k", K]
 INDEX = ["index", "--base", f"{ROOT}/items", "--base-columns", "shop", "--out", f"{ROOT}/index", "--lists", 2]
+INDEX_OF_GROWN = ["index", "--base", f"{ROOT}/grown", "--out", f"{ROOT}/grown-index", "--lists", 2]
 THROUGH_INDEX = ["--index", f"{ROOT}/index"]
 WITH_CONDITIONS = ["--where", "base.id > 20", "--distinct-on", "id"]
 UNFINISHED = [*JOIN, "--out", f"{ROOT}/unfinished", "--block-rows", 1, "--job-id", "night"]
@@ -103,6 +104,9 @@ def run_jobs(nearjoin, minio, folder, cache):
     nearjoin.run(*INDEX, "--deletion-vectors")
     put_table(minio, "items/b.parquet", items(260, 4))
     nearjoin.run(*INDEX)
+    put_table(minio, "grown/a.parquet", items(0, 100))
+    nearjoin.run(*INDEX_OF_GROWN)
+    put_table(minio, "grown/b.parquet", items(100, 1))
     nearjoin.run(*JOIN, "--out", f"{ROOT}/finished.parquet")
     kill_after_one_part(nearjoin, minio)
 
@@ -118,6 +122,7 @@ def run_jobs(nearjoin, minio, folder, cache):
         )
         nearjoin.run("wait", "offered", *client)
         nearjoin.run(*night, "day=2", *WITH_CONDITIONS, "--job-id", "queued", "--min-workers", 2, "--detach")
+        nearjoin.run(*INDEX_OF_GROWN, *client, "--job-id", "refresh", "--min-workers", 2, "--detach")
     finally:
         cluster.down()
 

@@ -1,5 +1,6 @@
 #include "job/ledger.h"
 
+#include "plan/build.h"
 #include "support/errors.h"
 #include "support/memory_store.h"
 
@@ -10,6 +11,7 @@ class LedgerTest : public testing::Test {
  protected:
   static Plan PlanOf(const std::string& run_id) {
     Plan plan;
+    plan.set_format_version(kBuildGeneration);
     plan.set_job_id("job");
     plan.set_run_id(run_id);
     plan.set_state_url("/state");

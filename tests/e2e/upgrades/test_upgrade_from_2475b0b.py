@@ -124,6 +124,12 @@ def test_a_cluster_keeps_its_jobs(nearjoin, minio, start_cluster):
     assert rows_in(minio, "nights", day="2") == expected(minio, WITH_CONDITIONS)
 
 
+def test_a_refresh_that_waited_for_workers_builds_its_index_afresh(nearjoin, minio, start_cluster):
+    cluster = start_cluster(2, "--threads", 1, "--state", f"{ROOT}/state")
+    report = nearjoin.json("wait", "refresh", "--cluster", cluster.file)
+    assert (report["kept_rows"], report["result_rows"]) == (0, len(stored(minio, "grown")))
+
+
 def test_an_offer_is_committed_to_its_iceberg_table(nearjoin, minio, start_cluster, tmp_path, monkeypatch):
     for name, value in (nearjoin.env | {"NEARJOIN_BIN": str(BINARY)}).items():
         monkeypatch.setenv(name, value)
