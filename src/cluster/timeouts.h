@@ -40,6 +40,8 @@ inline constexpr double kStuckRetrySeconds = 4 * kBeatSeconds;
 inline constexpr double kReliefSeconds = 40 * kBeatSeconds;  // For a standby to take over a stuck job.
 // For workers to come back, before a job that lacks them gives way or is planned again.
 inline constexpr double kShortageSeconds = 20 * kBeatSeconds;
+// For the next worker to start, before a job that has never had a plan fails for not fitting.
+inline constexpr double kGatheringSeconds = 9 * kShortageSeconds;
 // For writes that workers still have under way. The short time applies while a client is waiting.
 inline constexpr double kShortDrainSeconds = 20 * kBeatSeconds;
 inline constexpr double kLongDrainSeconds = 6 * kShortDrainSeconds;

@@ -12,6 +12,7 @@
 #include "job/ledger.h"
 #include "job/opening.pb.h"
 #include "job/output.h"
+#include "job/replanning.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
 #include "table/listing/stored_listing.h"
@@ -136,10 +137,16 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes(), machine.cache()});
-  *plan.mutable_fleet() = ChooseLastingFleet(plan, machines);
-  if (accepted.fleet().has_experience())
-    *plan.mutable_fleet()->mutable_experience() = accepted.fleet().experience();
-  LayOut(plan);
+  Workforce workers{std::move(machines)};
+  if (accepted.fleet().has_experience()) workers.experience = accepted.fleet().experience();
+  try {
+    LayOutFor(plan, workers);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUsage) throw;
+    // Only the leader knows which workers there are by now.
+    plan.clear_layout();
+    plan.clear_steps();
+  }
   WriteToState(plan, [&] { ledger.StoreOpened(plan); });
 }
 

@@ -102,9 +102,10 @@ bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_t
   next.set_is_tentative(is_tentative);
   try {
     LayOutFor(next, workers);
-  } catch (const Error&) {
-    if (plan.steps().empty()) throw;
-    return false;  // It waits for workers like those that it was accepted for.
+  } catch (const Error& error) {
+    if (!plan.steps().empty()) return false;  // It waits for workers like those that it was accepted for.
+    if (error.kind() != ErrorKind::kUsage) throw;
+    throw Misfit(error.kind(), error.what(), error.hint());
   }
   Ledger(store, plan.state_url()).StoreOpened(next);
   return true;
@@ -160,13 +161,14 @@ bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   return true;
 }
 
-void SetWaitingForWorkers(JobStatus& status, const Plan& plan) {
+void SetWaitingForWorkers(JobStatus& status, const Plan& plan, const std::string& misfit) {
+  status.set_waits_for("workers");
+  if (!misfit.empty()) return status.set_activity("waiting for more workers, since " + misfit);
   const uint64_t scratch = DivideUp(plan.worker_scratch_bytes(), kMiB);
   status.set_activity(std::format("waiting for workers with {} MiB{}: it needs {}",
                                   plan.worker_bytes() / kMiB,
                                   scratch > 0 ? std::format(" and {} MiB of scratch", scratch) : "",
                                   std::max(plan.layout().fewest_workers(), 1U)));
-  status.set_waits_for("workers");
 }
 
 }  // namespace nearjoin

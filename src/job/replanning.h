@@ -25,8 +25,13 @@ uint32_t PlannedCrew(const Plan& plan);
 // Gives a job that has yet to start its fleet, layout and steps. Throws kUsage if it does not fit.
 void LayOutFor(Plan& plan, const Workforce& workers);
 
+// Other workers may yet come, on which the job would fit.
+struct Misfit : Error {
+  using Error::Error;
+};
+
 // For a job that has done no work yet. Stores its next plan, and returns true, unless this one suits the
-// workers. Throws kUsage if it has no steps, and does not fit.
+// workers. Throws Misfit if it has no steps, and does not fit.
 bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative);
 
 // Stores the plan's next revision for these machines, and returns true, if that pays. If they can run the
@@ -40,6 +45,6 @@ bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<
 // them.
 bool Refit(Store& store, const Plan& plan, Pool& store_pool);
 
-void SetWaitingForWorkers(JobStatus& status, const Plan& plan);
+void SetWaitingForWorkers(JobStatus& status, const Plan& plan, const std::string& misfit = "");
 
 }  // namespace nearjoin

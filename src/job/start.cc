@@ -35,7 +35,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   if (auto revised = ledger.ReadRevised(*plan)) {
     plan = std::make_shared<const Plan>(std::move(*revised));
     const bool has_its_fleet = !workers || workers->machines.size() == plan->fleet().workers();
-    if (is_just_opened && plan->revision() == 0 && has_its_fleet) return {plan};
+    if (is_just_opened && plan->revision() == 0 && has_its_fleet && !plan->steps().empty()) return {plan};
   }
   // In this order, since the marker is deleted after the outcome is stored.
   Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
@@ -53,6 +53,9 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   try {
     if (!(is_fresh && PlanFor(store, *plan, *workers, false)) && !Refit(store, *plan, store_pool))
       return saved;
+  } catch (const Misfit& misfit) {
+    saved.misfit = misfit;
+    return saved;
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kUsage) throw;
     saved.outcome = Failed(StatusOf(*plan), ToFailure(error));

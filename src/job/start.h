@@ -13,6 +13,7 @@ struct Saved {
   bool sees_output = true;
   std::optional<Outcome> outcome;  // Set if the job must end without running.
   Progress progress;
+  std::optional<Error> misfit;  // Why the plan still has no steps.
 };
 
 // With the time that it is predicted to take.

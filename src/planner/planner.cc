@@ -219,7 +219,7 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
 
 Fleet ChooseLastingFleet(const Plan& plan, std::span<const Machine> machines) {
   Fleet fleet = ChooseFleet(plan, machines);
-  if (LeavesOutFew(fleet, machines.size())) return fleet;
+  if (Survivors(fleet.workers()) + machines.size() / 4 <= fleet.workers()) return fleet;
   const std::vector<Machine> by_memory = LargestFirst(machines);
   try {
     TimeOn(plan, ChooseFleet(plan, std::span(by_memory).last(Survivors(by_memory.size()))));
@@ -228,6 +228,16 @@ Fleet ChooseLastingFleet(const Plan& plan, std::span<const Machine> machines) {
                 "give the workers the same --memory, or stop the small ones");
   }
   return fleet;
+}
+
+bool CanBePlannedFor(const Plan& plan, std::span<const Machine> machines) {
+  if (machines.empty()) return false;
+  try {
+    TimeOn(plan, ChooseFleet(plan, machines));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 // Machines of one type report slightly different amounts of memory, so 1% less is accepted.

@@ -32,6 +32,8 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines);
 // The same for a new job. Throws kUsage if that would not fit once the largest quarter of them is lost.
 Fleet ChooseLastingFleet(const Plan& plan, std::span<const Machine> machines);
 
+// Whether any layout of the job fits on them.
+bool CanBePlannedFor(const Plan& plan, std::span<const Machine> machines);
 bool HasMemoryFor(const Plan& plan, uint64_t memory_bytes);
 // Whether enough of the machines have the memory and the scratch that its layout needs.
 bool CanRunOn(const Plan& plan, std::span<const Machine> machines);

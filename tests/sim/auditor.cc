@@ -260,8 +260,6 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
     case ErrorKind::kUnavailable:
       return failure.message().find("workers died while") != std::string::npos &&
              worker_crashes_ - job.crashes_before >= kCrashesThatFailAJob;
-    case ErrorKind::kUsage:
-      return allows_misfits_ && !job.is_planned && failure.message().starts_with("the job does not fit");
     default:
       return false;
   }
@@ -273,7 +271,10 @@ void Auditor::Hear(const Address& from, const std::string& job_id, const Respons
   if (response.has_failure()) {
     job.refused = true;
     const auto holds = [&](const auto& excuse) { return excuse(from, response.failure()); };
-    if (was_accepted || !(Excuses(job, response.failure()) || std::ranges::any_of(refusal_excuses_, holds))) {
+    const bool is_misfit =
+        allows_misfits_ && response.failure().message().starts_with("the job does not fit");
+    if (was_accepted ||
+        !(is_misfit || Excuses(job, response.failure()) || std::ranges::any_of(refusal_excuses_, holds))) {
       world_.Fail(std::format("{} job {} is refused: {}", was_accepted ? "the accepted" : "the sound", job_id,
                               response.failure().message()));
     }

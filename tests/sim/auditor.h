@@ -32,7 +32,7 @@ class Auditor {
     jobs_.at(later).earlier.insert(earlier);
   }
   void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
-  // A job may be refused, or fail at its first planning, because it does not fit.
+  // A new job may be refused because it does not fit.
   void AllowMisfits(bool allows) { allows_misfits_ = allows; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }

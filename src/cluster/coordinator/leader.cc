@@ -250,7 +250,7 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
                                     std::max(job.min_workers, 1U), roster_.alive()));
     status.set_waits_for("workers");
   } else if (job.shortage) {
-    SetWaitingForWorkers(status, *job.plan);
+    SetWaitingForWorkers(status, *job.plan, job.shortage->misfit);
   } else if (job.has_crew() || job.is_ending() || job.waits_for_store()) {
     status.set_state(JobStatus::RUNNING);
     status.set_activity(job.is_ending() ? "committing" : "starting");

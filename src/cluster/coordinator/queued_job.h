@@ -17,6 +17,7 @@ struct Shortage {
   double progress = 0;
   double looked_at = 0;       // For whether to plan the job again.
   bool needs_ailing = false;  // It did not fit on the sound workers.
+  std::string misfit;         // What it needs, if it has no plan yet.
 };
 
 // The workers that have been up for some time.

@@ -5,6 +5,7 @@
 #include <format>
 
 #include "plan/build.h"
+#include "planner/memory_budget.h"
 
 namespace nearjoin {
 namespace {
@@ -54,11 +55,18 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   if (!member.alive && !IsInTouch(worker, member, runtime_.SilentFor(worker))) return News::kStale;
   const bool was_alive = std::exchange(member.alive, true);
   if (same_process) pairs_scored_ += PairsBetween(member.latest, heartbeat);
+  if (member.latest.memory_bytes() < heartbeat.memory_bytes() ||
+      (!was_alive && alive_ < Survivors(expected())))
+    grew_at_ = now;
   member.latest = std::move(heartbeat);
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
   lately_alive_ = std::max<double>(lately_alive_, ++alive_);
   most_alive_ = std::max(most_alive_, alive_);
   return News::kJoined;
+}
+
+bool Roster::IsSettled() const {
+  return runtime_.Now() - grew_at_ > kGatheringSeconds && alive_ >= Survivors(expected());
 }
 
 void Roster::HearPong(const Address& worker) {

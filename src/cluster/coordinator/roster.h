@@ -54,6 +54,8 @@ class Roster {
   // How many a successor should expect: the most there have been, since a lost worker may come back with it.
   // 0 if it cannot tell yet.
   uint32_t expected() const { return complete() || inherited_ > 0 ? std::max(inherited_, most_alive_) : 0; }
+  // No more workers are likely to come: none has for a while, and few are away.
+  bool IsSettled() const;
   uint32_t alive() const { return alive_; }
   // Those that were lost fade from this count, by half in kHalfLifeSeconds.
   size_t lately_alive() const { return std::lround(lately_alive_); }
@@ -82,6 +84,7 @@ class Roster {
   uint32_t inherited_ = 0;
   uint32_t told_ = 0;
   double lately_alive_ = 0;
+  double grew_at_ = 0;
   Patience patience_{kHalfLifeSeconds};
   bool has_listened_ = false;
   double listened_seconds_ = 0;

@@ -45,6 +45,7 @@ Detached Stint::Start(bool is_just_opened) {
       co_return context_.end(job_, Failed(job_.figures, ToFailure(UnseenOutputError(*job_.plan))));
   }
   if (!saved.sees_output) co_return OnStartFault(UnseenOutputError(*job_.plan));
+  if (job_.plan->steps().empty()) co_return AwaitOtherWorkers(saved.misfit);
   try {
     job_.plan = std::make_shared<const Plan>(UpgradePlan(*job_.plan));
   } catch (const Error& error) {
@@ -72,6 +73,14 @@ void Stint::OnStartFault(const Error& fault) {
   if (is_lasting && context_.queue.IsLastTry(job_))
     return context_.end(job_, Failed(job_.figures, ToFailure(fault)));
   if (is_lasting || job_.is_held_up) context_.rest(job_);
+}
+
+// Workers come one by one, and the first may be the small ones.
+void Stint::AwaitOtherWorkers(const std::optional<Error>& misfit) {
+  if (misfit && context_.roster.IsSettled())
+    return context_.end(job_, Failed(job_.figures, ToFailure(*misfit)));
+  job_.shortage = {.since = context_.runtime.Now(), .misfit = misfit ? misfit->what() : ""};
+  context_.rest(job_);
 }
 
 void Stint::OnUnseenOutput() {

@@ -39,6 +39,7 @@ class Stint {
 
  private:
   void OnStartFault(const Error& fault);
+  void AwaitOtherWorkers(const std::optional<Error>& misfit);
   void OnProposal();
   void OnUnseenOutput();
   bool IsStalledByStore(double seconds);

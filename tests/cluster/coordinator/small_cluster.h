@@ -25,17 +25,18 @@ class CoordinatorTest : public testing::Test {
       world.Add({address, [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
                 address == "first" ? 0 : 2);
     }
-    for (int number = 0; number < kWorkers; ++number) {
-      world.Add(
-          {*workers.insert(std::format("w{}", number)).first,
-           [this](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, uint64_t{1} << 30}); }},
-          0);
-    }
+    for (int number = 0; number < kWorkers; ++number) AddWorker(std::format("w{}", number));
     world.timeline.RunFor(10);
   }
   ~CoordinatorTest() override {
     world.CrashAll();
     EXPECT_EQ(world.failure(), "");
+  }
+
+  void AddWorker(const Address& address, uint64_t memory_bytes = uint64_t{1} << 30) {
+    world.Add({*workers.insert(address).first,
+               [=, this](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, memory_bytes}); }},
+              0);
   }
 
   Leadership Lease() {

@@ -81,6 +81,44 @@ TEST_F(WaitingJobsTest, AJobIsNotShownUntilItIsStored) {
   EXPECT_EQ(Survey("first").jobs_size(), 0);
 }
 
+// Whether workers open its files. A filter keeps the leader from guessing its size.
+class SmallWorkerFirstTest : public WaitingJobsTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SubmitAndStartSmallWorkers(int count) {
+    for (const Address& worker : workers) world.Crash(worker);
+    world.timeline.RunFor(5);
+    job.spec.mutable_tuning()->set_opens_on_workers(GetParam());
+    job.spec.mutable_base()->set_where("id = id");
+    LeaveWaiting(job, 0, 1);
+    for (int number = 0; number < count; ++number) AddWorker(std::format("small{}", number), 16 << 20);
+    world.timeline.RunFor(30);
+    const JobStatus status = Survey("first").jobs(0);
+    EXPECT_EQ(status.waits_for(), "workers");
+    EXPECT_THAT(status.activity(), testing::HasSubstr("it needs"));
+  }
+};
+
+TEST_P(SmallWorkerFirstTest, TheJobWaitsForALargerOne) {
+  SubmitAndStartSmallWorkers(kWorkers);
+  for (const Address& worker : workers) world.Start(worker);
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+TEST_P(SmallWorkerFirstTest, TheJobWaitsForAsLongAsMostWorkersAreAway) {
+  SubmitAndStartSmallWorkers(1);
+  world.timeline.RunFor(300);
+  world.Start("w0");
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+TEST_P(SmallWorkerFirstTest, TheJobFailsIfNoOtherComes) {
+  SubmitAndStartSmallWorkers(kWorkers);
+  world.timeline.RunFor(30);
+  EXPECT_THAT(EndingOf(job).failure().message(), testing::StartsWith("the job does not fit"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Opening, SmallWorkerFirstTest, testing::Bool());
+
 class QueuedBehindTest : public WaitingJobsTest {
  protected:
   QueuedBehindTest() {
