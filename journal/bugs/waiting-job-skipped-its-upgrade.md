@@ -2,13 +2,14 @@
 
 **Found by** an independent test of indexes across an upgrade.
 
-**How it showed.** A refresh that `2475b0b` had queued crashed every worker of the next generation. A queued join could likewise have
-read an index of the old version.
+**How it showed.** A refresh that `2475b0b` had queued crashed every worker of the next generation. A second test showed that a queued
+join committed the wrong rows of the old generation's filters.
 
 **Cause.** Each stored record gets the current version. `PlanFor` stored a revision of an old plan without upgrading it first, so the
 revision passed for a current plan.
 
-**Fix.** `PlanFor` upgrades the plan, and the ledger stores no revision of a plan that is not upgraded.
+**Fix.** `PlanFor` upgrades the plan, and the ledger stores no revision of a plan that is not upgraded. Every old plan with a filter on rows is
+doubted, since a file that it wrongly ruled out leaves no trace.
 
 **Test.** `test_a_refresh_that_waited_for_workers_builds_its_index_afresh`.
 

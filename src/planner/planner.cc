@@ -21,6 +21,7 @@
 #include "planner/method.h"
 #include "planner/sameness.h"
 #include "planner/step_list.h"
+#include "table/filter/comparisons.h"
 #include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
 
@@ -40,6 +41,14 @@ constexpr size_t kMostRegroupings = 3;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
 constexpr uint32_t kFirstWithWholeIndexes = 6;
+
+// Before kFirstWithTrueComparisons, such values could rule out a whole file, which leaves no trace in a plan.
+bool MayHaveLostFiles(const table::Condition& filter) {
+  return std::ranges::any_of(filter.parts, MayHaveLostFiles) ||
+         std::ranges::any_of(filter.operands, [](const table::Operand& value) {
+           return value.kind == table::Operand::kNumber || table::BytesOfDigest(value.text);
+         });
+}
 
 void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;
@@ -296,7 +305,9 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
 std::string DoubtAboutSnapshots(const Plan& plan) {
   if (plan.format_version() >= kFirstWithTrueComparisons) return "";
   for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
-    if (table->filters_rows() && !table->pruned().empty()) return "whose filters could skip the wrong rows";
+    if (table->filters_rows() &&
+        (!table->pruned().empty() || MayHaveLostFiles(table::ParseFilter(table->spec().where()).condition)))
+      return "whose filters could skip the wrong rows";
     if (!plan.spec().where().empty() && !table->partition_columns().empty() && !table->has_table_version())
       return "which could give the wrong type to folders in --where";
   }

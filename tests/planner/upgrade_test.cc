@@ -10,6 +10,7 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   Plan plain;
   plain.set_format_version(kFirstWithTrueComparisons - 1);
   plain.mutable_base()->set_filters_rows(true);
+  plain.mutable_base()->mutable_spec()->set_where("country = 'DE'");
   plain.mutable_queries()->add_partition_columns("version");
   EXPECT_EQ(DoubtAboutSnapshots(plain), "");
 
@@ -17,7 +18,9 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   pruned.mutable_base()->add_pruned()->set_count(1);
   Plan typed = plain;
   typed.mutable_spec()->set_where("query.version = base.version");
-  for (Plan* plan : {&pruned, &typed}) {
+  Plan bounded = plain;
+  bounded.mutable_base()->mutable_spec()->set_where("country = 'DE' AND rate < 0");
+  for (Plan* plan : {&pruned, &typed, &bounded}) {
     EXPECT_NE(DoubtAboutSnapshots(*plan), "");
     plan->set_format_version(kBuildGeneration);
     EXPECT_EQ(DoubtAboutSnapshots(*plan), "");
