@@ -1,5 +1,7 @@
 #include "job/clean.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <format>
 #include <list>
@@ -214,9 +216,13 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
     try {
       versions.insert(Records(store, request, url, pool).OldestInUse());
     } catch (const Error& error) {
-      throw Error(error.kind(),
-                  std::format("cannot tell which versions the jobs in {} need: {}", url, error.what()),
-                  "a cluster with that --state writes the table, so run `clean` with access to it");
+      const std::string doubt =
+          std::format("cannot tell which versions the jobs in {} need: {}", url, error.what());
+      if (error.kind() == ErrorKind::kUnavailable || request.state_url.empty()) {
+        throw Error(error.kind(), doubt,
+                    "run `clean` with access to them, or name with --state where the records are now");
+      }
+      spdlog::warn("{}", doubt);  // The user has said where they are now.
     }
   }
   versions.erase(std::nullopt);

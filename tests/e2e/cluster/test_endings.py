@@ -5,7 +5,8 @@ import shutil
 import signal
 
 import psutil
-from harness import INTERRUPTED, SUPERSEDED, wait_until
+from harness import INPUT, INTERRUPTED, SUPERSEDED, wait_until
+from minio import Minio
 from oracle import read_table
 
 
@@ -51,6 +52,25 @@ def test_the_parts_of_a_file_are_gone_when_the_client_hears(nearjoin, start_clus
     for _ in range(5):
         nearjoin.run("join", *small_tables, "--out", tmp_path / "out.parquet", "--cluster", cluster.file)
         assert os.listdir(tmp_path) == ["out.parquet"]
+
+
+def test_clean_goes_on_once_it_is_told_where_the_records_have_gone(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    with Minio(tmp_path / "minio") as minio:
+        nearjoin.env |= minio.env
+        out, old, new = (minio.new_bucket() for _ in range(3))
+        for state in old, new:
+            cluster = start_cluster(1, "--state", f"{state}/state")
+            nearjoin.run("join", *small_tables, "--out", f"{out}/table", "--cluster", cluster.file)
+            cluster.down()
+        bucket = old.removeprefix("s3://")
+        for each in minio.client.list_objects_v2(Bucket=bucket)["Contents"]:
+            minio.client.delete_object(Bucket=bucket, Key=each["Key"])
+        minio.client.delete_bucket(Bucket=bucket)
+        clean = ["clean", "--out", f"{out}/table", "--retention", "0s", "--delete"]
+        assert "where the records are now" in nearjoin.run(*clean, code=INPUT).stderr
+        assert old in nearjoin.run(*clean, "--state", f"{new}/state").stderr
 
 
 def test_clean_finds_the_queue_of_the_tables_cluster(nearjoin, start_cluster, small_tables, tmp_path):
