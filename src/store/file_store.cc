@@ -16,6 +16,7 @@
 
 #include "base/hash.h"
 #include "store/deadline.h"
+#include "store/hidden_names.h"
 #include "store/posix_files.h"
 #include "store/url.h"
 
@@ -121,7 +122,7 @@ class Walk {
  public:
   explicit Walk(const ServedRoots& served) : served_(served) {}
 
-  // Readers ignore names that start with a dot or an underscore, and all below them: they are `hidden`.
+  // Readers ignore some names, and all below them: they are `hidden`.
   void Visit(const std::string& path, bool is_link, bool hidden) {
     if (is_link && hidden && !served_.MayRead(path)) return;
     if (is_link) served_.CheckRead(path);
@@ -139,7 +140,7 @@ class Walk {
     RequireNoHiddenCircle(path, folder);
     ancestors_.push_back(&folder);
     for (const auto& [name, is_inner_link] : folder.entries)
-      Visit(fs::path(path) / name, is_inner_link, hidden || name.front() == '.' || name.front() == '_');
+      Visit(fs::path(path) / name, is_inner_link, hidden || IsHiddenFolder(name));
     ancestors_.pop_back();
   }
 

@@ -43,3 +43,13 @@ def test_a_file_without_any_vector_can_be_skipped(nearjoin, tmp_path, trigger):
         pq.write_table(pa.table({"id": [9], "vector": nothing}), tmp_path / "base/b")
         run = join_to_itself(nearjoin, tmp_path, "--invalid", "skip")
     assert run.returncode == 0, run.stderr
+
+
+@known_issue("a file that its folder rules out is never opened")
+def test_a_folder_rules_out_no_file_that_has_a_column_of_its_name(nearjoin, tmp_path, trigger):
+    with setting_up():
+        for hour, column in (1, {} if trigger else {"hour": [1.0]}), (2, {"hour": [2.5]}):
+            (folder := tmp_path / f"base/hour={hour}").mkdir(parents=True)
+            pq.write_table(make_table(noise(1, 4), [hour], **column), folder / "rows")
+        run = join_to_itself(nearjoin, tmp_path, "--base-where", "hour > 2.1", "--allow-empty")
+    assert "unclear which column" in run.stderr or len(pq.read_table(tmp_path / "out.parquet")) == 2

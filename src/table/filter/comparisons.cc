@@ -234,9 +234,9 @@ bool IsOrdering(const std::string& comparison) {
 }
 
 std::optional<std::string> BytesOfDigest(const std::string& text) {
-  constexpr size_t kUuidBytes = 16;
+  constexpr size_t kLeastBytes = 8;
   const auto bytes = ParseHexadecimal(text);
-  return bytes && bytes->size() >= kUuidBytes ? bytes : std::nullopt;
+  return bytes && bytes->size() >= kLeastBytes ? bytes : std::nullopt;
 }
 
 arrow::ScalarVector ValuesEqualTo(const Operand& literal, const TypePtr& type) {

@@ -35,7 +35,7 @@ bool IsOrdering(const std::string& comparison);
 // It holds every integer and every usual decimal exactly, which a double does not.
 TypePtr WideDecimal();
 
-// The bytes that the text spells in hexadecimal, if there are as many as a UUID has, or more. Delta and
+// The bytes that the text spells in hexadecimal, if there are enough of them to be an id. Delta and
 // polars keep UUIDs and digests as plain bytes, so beside bytes such a text has two readings.
 std::optional<std::string> BytesOfDigest(const std::string& text);
 

@@ -11,6 +11,7 @@
 
 #include "base/letter_case.h"
 #include "delta/log.h"
+#include "store/hidden_names.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
 #include "table/listing/managed_tables.h"

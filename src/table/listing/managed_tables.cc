@@ -6,6 +6,7 @@
 #include <set>
 
 #include "delta/layout.h"
+#include "store/hidden_names.h"
 #include "store/url.h"
 #include "table/listing/paths.h"
 

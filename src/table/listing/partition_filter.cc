@@ -15,17 +15,15 @@
 namespace nearjoin::table {
 namespace {
 
-// Calls visit(text, is_ordered) for each quoted value that the condition compares with this column.
+// Calls visit(operand, is_ordered) for each operand of the comparisons that name this column.
 template <typename Visit>
-void ForEachQuoted(const Condition& condition, const std::string& column, const Visit& visit) {
-  for (const Condition& part : condition.parts) ForEachQuoted(part, column, visit);
+void ForEachCompared(const Condition& condition, const std::string& column, const Visit& visit) {
+  for (const Condition& part : condition.parts) ForEachCompared(part, column, visit);
   const auto is_column = [&](const Operand& operand) {
     return operand.kind == Operand::kColumn && absl::EqualsIgnoreCase(operand.text, column);
   };
   if (std::ranges::none_of(condition.operands, is_column)) return;
-  for (const Operand& operand : condition.operands) {
-    if (operand.kind == Operand::kText) visit(operand.text, IsOrdering(condition.comparison));
-  }
+  for (const Operand& operand : condition.operands) visit(operand, IsOrdering(condition.comparison));
 }
 
 std::set<std::string> TextsOf(const Listing& listing, const std::string& column) {
@@ -71,8 +69,12 @@ TypePtr TypeOfFolders(const Condition& condition, const std::string& column,
   TypePtr spelled = TypeSpelledBy(texts);
   if (arrow::is_temporal(spelled->id())) return spelled;
   std::map<bool, std::set<std::string>> quoted;
-  ForEachQuoted(condition, column,
-                [&](const std::string& text, bool is_ordering) { quoted[is_ordering].insert(text); });
+  bool is_ordered = false;
+  ForEachCompared(condition, column, [&](const Operand& operand, bool is_ordering) {
+    is_ordered |= is_ordering;
+    if (operand.kind == Operand::kText) quoted[is_ordering].insert(operand.text);
+  });
+  if (is_ordered) RequireSameAsText(column, texts, {}, true);
   for (const auto& [is_ordering, others] : quoted) RequireSameAsText(column, texts, others, is_ordering);
   return quoted.empty() ? spelled : arrow::large_utf8();
 }

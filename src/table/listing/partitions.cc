@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <arrow/buffer.h>
 #include <arrow/compute/cast.h>
@@ -52,22 +53,18 @@ std::shared_ptr<arrow::Scalar> Spelled(const std::string& text, const TypePtr& t
   return LiteralAs({kind, text}, type);
 }
 
-// What writers make of a number or a time that is missing or infinite.
-bool IsStandIn(const std::string& text) {
-  static const std::set<std::string> kWords{"nan", "nat", "none", "null", "na", "<na>", "inf", "infinity"};
-  return kWords.contains(absl::AsciiStrToLower(absl::StripPrefix(text, "-")));
+// Of a text that spells a boolean, number or time of that type.
+arrow::Decimal256 ValueOf(const std::string& text, const TypePtr& type) {
+  if (IsNumber(type)) return static_cast<const arrow::Decimal256Scalar&>(*Spelled(text, type)).value;
+  if (type->id() == arrow::Type::BOOL) return {absl::EqualsIgnoreCase(text, "true") ? 1 : 0};
+  return {arrow::BasicDecimal256(ParseNanoseconds(text, *type).value_or(0))};
 }
 
-// Of texts that all spell numbers or times of that type.
 std::vector<std::pair<std::string_view, arrow::Decimal256>> WithValues(const std::set<std::string>& texts,
                                                                        const TypePtr& type) {
   std::vector<std::pair<std::string_view, arrow::Decimal256>> values;
   for (const std::string& text : texts) {
-    if (IsStandIn(text)) continue;
-    values.emplace_back(
-        text, IsNumber(type)
-                  ? static_cast<const arrow::Decimal256Scalar&>(*Spelled(text, type)).value
-                  : arrow::Decimal256(arrow::BasicDecimal256(ParseNanoseconds(text, *type).value_or(0))));
+    if (!IsStandIn(text)) values.emplace_back(text, ValueOf(text, type));
   }
   return values;
 }
@@ -121,6 +118,13 @@ std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, cons
   return Expect(std::move(value)).scalar();
 }
 
+bool IsStandIn(const std::string& text) {
+  static const std::set<std::string> kWords{"", "nat", "none", "null", "na", "<na>"};
+  double number = 0;
+  return kWords.contains(absl::AsciiStrToLower(text)) ||
+         (absl::SimpleAtod(text, &number) && !Spelled(text, WideDecimal()));
+}
+
 bool AllSpell(const std::set<std::string>& texts, const TypePtr& type) {
   return std::ranges::all_of(texts, [&](const std::string& text) { return Spelled(text, type) != nullptr; });
 }
@@ -140,9 +144,22 @@ void RequireSameAsText(const std::string& column, const std::set<std::string>& t
                        const std::set<std::string>& others, bool is_ordering) {
   std::set<std::string> all = texts;
   all.insert(others.begin(), others.end());
+  const auto found = std::ranges::find_if(all, IsStandIn);
+  const std::string stand_in = found == all.end() ? "" : Quote(*found);
   std::erase_if(all, IsStandIn);
   const TypePtr type = TypeSpelledBy(all);
-  if (!arrow::is_temporal(type->id()) && !(IsNumber(type) && is_ordering)) return;
+  if (arrow::is_string(type->id()) || (IsNumber(type) && !is_ordering)) return;
+  const std::string hint =
+      stand_in.empty()
+          ? "write a number or a boolean without quotes, and compare the folders with no column of text"
+          : std::format("a folder of {} makes them all text: leave it out with a glob, or name it NULL",
+                        stand_in);
+  if (is_ordering && !stand_in.empty()) {
+    throw Error(ErrorKind::kUsage,
+                std::format("the filter orders the folders of {}, among which {} has no place", Quote(column),
+                            stand_in),
+                hint);
+  }
   const auto other_values = WithValues(others, type);
   for (const auto& [text, value] : WithValues(texts, type)) {
     for (const auto& [other, other_value] : other_values) {
@@ -152,12 +169,9 @@ void RequireSameAsText(const std::string& column, const std::set<std::string>& t
       throw Error(
           ErrorKind::kUsage,
           std::format(
-              "the filter compares the folder {} with the text {}, and as {} they are in another order",
-              Quote(std::format("{}={}", column, text)), Quote(std::string(other)),
-              IsNumber(type) ? "numbers" : "times"),
-          std::ranges::any_of(texts, IsStandIn) || std::ranges::any_of(others, IsStandIn)
-              ? "a folder such as NaN makes them all text: leave it out with a glob, or name it NULL"
-              : "write a number without quotes, and compare the folders with no column of text");
+              "the filter compares the folder {} with the text {}, and their values would compare otherwise",
+              Quote(std::format("{}={}", column, text)), Quote(std::string(other))),
+          hint);
     }
   }
 }

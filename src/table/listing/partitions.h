@@ -18,6 +18,9 @@ void AddHivePartitions(const std::string& root, Listing& listing);
 // Any exception means that the text is not of this type.
 std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type);
 
+// Whether a writer may have made this text of a value that is missing, or that no decimal holds.
+bool IsStandIn(const std::string& text);
+
 // Whether each of the texts is a value of this type.
 bool AllSpell(const std::set<std::string>& texts, const TypePtr& type);
 

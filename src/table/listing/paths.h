@@ -22,16 +22,4 @@ inline Segments SegmentsBelow(std::string_view root, std::string_view url) {
 inline std::string FolderOf(const std::string& url) { return url.substr(0, url.rfind('/')); }
 inline std::string_view NameOf(std::string_view url) { return url.substr(url.rfind('/') + 1); }
 
-// What writers and desktops leave beside the data.
-inline bool IsHidden(std::string_view name) {
-  if (name.starts_with('_')) return name.find('=') == std::string_view::npos;
-  return name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
-         name == "Thumbs.db" || name == "desktop.ini";
-}
-
-// A partition's value may end in anything.
-inline bool IsHiddenFolder(std::string_view name) {
-  return IsHidden(name) && (name.starts_with('.') || name.find('=') == std::string_view::npos);
-}
-
 }  // namespace nearjoin::table

@@ -17,12 +17,17 @@ using ScalarPtr = std::shared_ptr<arrow::Scalar>;
 
 constexpr uint64_t kStepRows = 1 << 16;
 
-// Null for a text that no comparison could take for a value of the column.
-ScalarPtr ValueSpelled(const std::string& text, const TypePtr& type) {
+// What each row must have. A spelling that is unknown here may stand for any one value.
+ScalarPtr ValueSpelled(const std::string& text, FileReader& reader, int column) {
+  const TypePtr type = HeldType(reader.schema()->field(column)->type());
+  const auto first = [&] {
+    return Expect(Conform(*reader.ReadColumn(column, 0, 1).front(), type)->GetScalar(0));
+  };
+  if (IsStandIn(text) && !first()->is_valid) return arrow::MakeNullScalar(type);
   try {
     return ParsePartitionValue(text, type);
   } catch (const std::exception&) {
-    return nullptr;
+    return first();
   }
 }
 
@@ -53,9 +58,8 @@ bool AllRowsHave(FileReader& reader, int column, const ScalarPtr& value) {
 void RequireFolderFitsRows(const TableFile& file, const std::string& name, const std::string& text) {
   const int column = file.Find(name);
   if (column < 0) return;
-  const ScalarPtr value = ValueSpelled(text, HeldType(file.reader().schema()->field(column)->type()));
-  if (!value || StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value))
-    return;
+  const ScalarPtr value = ValueSpelled(text, file.reader(), column);
+  if (StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value)) return;
   throw Error(ErrorKind::kInput,
               std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
                           Quote(name), file.file().url(), Quote(name + "=" + text)),

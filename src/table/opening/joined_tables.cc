@@ -79,7 +79,7 @@ void RequireDistinct(TableFormat format, const std::string& name, const std::set
 }
 
 // The type that one column of a pair should take from the other, if any.
-table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts& other_texts,
+table::TypePtr TypeToAdopt(const arrow::Field& column, const Texts& texts, const Texts& other_texts,
                            const table::TypePtr& other_type) {
   if (!texts) return nullptr;
   if (arrow::is_integer(column.type()->id())) {
@@ -102,8 +102,10 @@ table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts&
   });
   RequireOneSpelling(column.name(), *texts, fractions);
   // Writers spell one time or boolean in several ways, but 07 and 007 may well be two codes.
-  texts->insert(other_texts->begin(), other_texts->end());
-  const table::TypePtr type = table::TypeSpelledBy(*texts);
+  std::set<std::string> all = *texts;
+  all.insert(other_texts->begin(), other_texts->end());
+  const table::TypePtr type = table::TypeSpelledBy(all);
+  if (arrow::is_string(type->id())) table::RequireSameAsText(column.name(), *texts, *other_texts, false);
   return arrow::is_temporal(type->id()) || type->id() == arrow::Type::BOOL ? type : nullptr;
 }
 
@@ -213,6 +215,7 @@ class ConditionFolders {
     const auto& [column, other, is_ordering, by_spelling] = comparison;
     if (!column.is_folders) return;
     if (column.is_text() && other.is_text()) {
+      if (other.is_folders) RequireOneSpelling(column.field->name(), column.texts, other.texts);
       if (other.is_folders || is_ordering) {
         table::RequireSameAsText(column.field->name(), column.texts,
                                  other.is_folders ? other.texts : column.texts, is_ordering);

@@ -423,7 +423,11 @@ class SnapshotOpener {
       if (facts_[file].attributes().empty() || facts_[file].attributes(index).empty()) continue;
       const FieldPtr own = SchemaFromBytes(facts_[file].attributes(index))->field(0);
       const auto wider = merged ? merged->MergeWith(own, widening) : own;
-      if (!wider.ok()) {
+      // A text may spell the other files' bytes in hexadecimal.
+      const auto becomes_bytes = [&](const FieldPtr& column) {
+        return column && arrow::is_string(column->type()->id()) && !arrow::is_string((*wider)->type()->id());
+      };
+      if (!wider.ok() || becomes_bytes(merged) || becomes_bytes(own)) {
         throw Error(ErrorKind::kInput,
                     std::format("column {} has type {} in {}, but {} in the files before it", Quote(name),
                                 Quote(own->type()->ToString()), facts_[file].file().url(),

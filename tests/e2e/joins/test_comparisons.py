@@ -112,6 +112,21 @@ def test_bytes_meet_uuids_and_no_text(join, rule):
     assert "binary" in join(*rule, code=USAGE)
 
 
+def test_a_filter_finds_shorter_ids_among_plain_bytes(join):
+    write("queries", x=[0])
+    write("base", x=[value.bytes[:12] for value in UUIDS])
+    assert join("--base-where", f"x NOT IN ('{UUIDS[0].hex[:24]}')") == {(0, 1), (0, 2)}
+
+
+@pytest.mark.parametrize("texts", ["a", "c"])
+def test_a_column_of_text_in_one_file_and_uuids_in_another_is_refused(join, tmp_path, texts):
+    (tmp_path / "base").mkdir()
+    for name in "queries", "base/b":
+        write(name, x=pa.array([UUIDS[0].bytes], pa.uuid()))
+    write(f"base/{texts}", x=[str(UUIDS[0])])
+    assert "with one type for it" in join("--match-on", "x", code=INPUT)
+
+
 def test_a_key_of_only_nulls_fits_any_type(join):
     write("queries", x=pa.nulls(1))
     write("base", x=[1, None])
@@ -146,6 +161,15 @@ def test_folders_of_two_tables_are_compared(join, queries, base, condition, pair
         (["10.5"], ["9.5"], "--where", "base.x < query.x OR base.x = '1'"),
         (["1"], ["9.5", "None"], "--base-where", "x < '10'"),
         (["1"], ["2027-01-01T09:00:00", "NaT"], "--base-where", "x = '2027-01-01 09:00:00'"),
+        (["1", "2"], ["1.0", "2.0", "nan"], "--where", "base.x = query.x"),
+        (["9", "10"], ["09", "10", "unknown"], "--where", "base.x = query.x"),
+        (["true"], ["True", "None"], "--where", "base.x = query.x"),
+        (["true"], ["True", "None"], "--match-on", "x"),
+        (["2027-01-04"], ["2027-01-04 00:00:00", "NaT"], "--match-on", "x"),
+        (["1.5"], ["1.5", "NaN"], "--where", "base.x > query.x"),
+        (["9.0"], ["10.0", "1.0E-40"], "--where", "base.x > query.x"),
+        (["1"], ["2027-01-04", "NaT"], "--base-where", "x >= '2027-01-05'"),
+        (["1"], ["9", "NaN"], "--base-where", "x <= x"),
     ],
 )
 def test_folders_whose_spellings_and_values_disagree_are_refused(join, queries, base, option, condition):
@@ -161,9 +185,19 @@ def test_folders_of_dates_take_an_interval_beside_no_values(join, night):
     assert join("--query-where", night, "--where", "base.x + INTERVAL 7 DAY >= query.x") == set()
 
 
-def test_a_folder_that_sums_up_a_column_of_its_name_is_refused(join, tmp_path):
-    (tmp_path / "base/day=2027-01-05").mkdir(parents=True)
-    write("base/day=2027-01-05/rows", day=[datetime.datetime(2027, 1, 5, hour) for hour in (0, 1)])
+@pytest.mark.parametrize(("value", "gap"), [("DE", "None"), (1.5, "nan")])
+def test_a_word_for_a_gap_may_name_a_folder_of_nulls(join, tmp_path, value, gap):
+    write("queries", x=[0])
+    for row, folder in enumerate([f"base/x={value}", f"base/x={gap}"]):
+        (tmp_path / folder).mkdir(parents=True)
+        pq.write_table(rows(x=[value, None]).slice(row, 1), f"{folder}/rows")
+    assert join("--base-where", f"x = {value!r}") == {(0, 0)}
+
+
+@pytest.mark.parametrize("day", ["2027-01-05", "20270105"])
+def test_a_folder_that_sums_up_a_column_of_its_name_is_refused(join, tmp_path, day):
+    (tmp_path / f"base/day={day}").mkdir(parents=True)
+    write(f"base/day={day}/rows", day=[datetime.datetime(2027, 1, 5, hour) for hour in (0, 1)])
     write("queries", day=[datetime.datetime(2027, 1, 5)])
     for rule in ("--base-where", "day = '2027-01-05'"), ("--match-on", "day"):
         assert "unclear which column" in join(*rule, code=INPUT)
