@@ -33,6 +33,21 @@ def with_null_integers(values: Any, matrix: np.ndarray) -> pa.Array | None:
     return pa.FixedSizeListArray.from_arrays(flat, matrix.shape[1])
 
 
+def refuse_promoted_integers(rows: Iterable[Any]) -> None:
+    """For packed vectors that have become floats. Zeros mean the same either way."""
+    if any(_is_of_integers(row) and np.asarray(row).any() for row in rows):
+        raise ValueError(
+            "it has rows of integers beside rows of floats, so its vector_type could apply or not",
+            "give all rows one type, as numpy.ma.masked_all(dims, dtype) does for a missing one",
+        )
+
+
+def _is_of_integers(row: Any) -> bool:
+    if isinstance(row, list | tuple):
+        return all(map(_is_of_integers, row))
+    return np.asarray(row).dtype.kind in "iu"
+
+
 def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     """Gives a pandas column's rows in Arrow's form."""
     if column.dtype == "category":
@@ -48,7 +63,7 @@ def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     whole = _whole(column)
     dtypes = {dtype for _, dtype in forms}
     # Arrow cuts half floats and long doubles to integers if it meets one integer among them.
-    if _has_integers(whole.type) and any(dtype.type in (np.float16, np.longdouble) for dtype in dtypes):
+    if has_integers(whole.type) and any(dtype.type in (np.float16, np.longdouble) for dtype in dtypes):
         return slicer(_replaced(column, _widened))
     _refuse_cut_times(column.name, cells, whole.type)
     return partial(getitem, whole)
@@ -127,8 +142,8 @@ def _widened(values: Any) -> Any:
     return values.tolist() if values.dtype.type is np.float16 else values
 
 
-def _has_integers(kind: pa.DataType) -> bool:
-    return pa.types.is_integer(kind) or any(_has_integers(kind.field(i).type) for i in range(kind.num_fields))
+def has_integers(kind: pa.DataType) -> bool:
+    return pa.types.is_integer(kind) or any(has_integers(kind.field(i).type) for i in range(kind.num_fields))
 
 
 def _refuse_cut_times(name: object, cells: Iterable[Any], kind: pa.DataType) -> None:

@@ -11,7 +11,6 @@ from nearjoin._errors import UsageError
 from nearjoin._iceberg import as_output
 from nearjoin._iceberg.places import FOLDER_SUFFIX, IcebergTable
 from nearjoin._inputs import HasSchema, Scan, locate_stored
-from nearjoin._lifetime import if_python_ends
 from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
 from nearjoin._process import run
 from nearjoin._result import Result
@@ -82,10 +81,8 @@ def local_cluster(
 ) -> Iterator[Path]:
     """Runs a coordinator and `workers` processes on this machine, and gives what to pass as `cluster`."""
     stop_and_remove = '"$0" cluster down --dir "$1"; rm -rf -- "$1"'
-    with (
-        private_folder("nearjoin-cluster-") as folder,
-        if_python_ends("/bin/sh", "-c", stop_and_remove, str(nearjoin_engine.program()), folder),
-    ):
+    guard = ["/bin/sh", "-c", stop_and_remove, str(nearjoin_engine.program())]
+    with private_folder("nearjoin-cluster-", None, guard) as folder:
         machine = {"threads": threads, "memory": memory, "scratch": scratch, "scratch_size": scratch_size}
         machine |= {"cache": cache, "cache_size": cache_size}
         started = run(["cluster", "up"], {"dir": folder, "workers": workers, **machine})

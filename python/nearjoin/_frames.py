@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._cells import slicer
+from nearjoin._cells import has_integers, refuse_promoted_integers, slicer
 from nearjoin._copies import BATCH_ROWS
 from nearjoin._errors import InputError
 
@@ -74,6 +74,15 @@ def read_frame(
         piece.append_column("vector", vectors.slice(number * BATCH_ROWS, len(piece)))
         for number, piece in enumerate(_pieces(labels, options))
     )
+
+
+def refuse_promoted_columns(frame: Any, schema: pa.Schema, vector_column: str) -> None:
+    """`schema` is that of the frame's copy. Without `vector_column`, any column may hold the vectors."""
+    columns = {str(name): cells for name, cells in frame.items()} if frame.ndim == 2 else {"vector": frame}
+    for field in schema:
+        is_candidate = field.name == vector_column or vector_column not in columns
+        if is_candidate and pa.types.is_list(field.type) and not has_integers(field.type):
+            refuse_promoted_integers(columns.get(field.name, ()))
 
 
 def in_pieces(frame: Any, only: Collection[str]) -> Iterator[pa.Table]:

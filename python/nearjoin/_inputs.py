@@ -1,24 +1,39 @@
 """Finds, for each of the caller's tables, a place where the program can read it."""
 
+import itertools
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from threading import RLock
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._cells import unmasked, with_null_integers
+from nearjoin._cells import refuse_promoted_integers, unmasked, with_null_integers
 from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
-from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame
+from nearjoin._frames import (
+    CONVERSION_ERRORS,
+    align_dims,
+    in_pieces,
+    is_pandas,
+    read_frame,
+    refuse_promoted_columns,
+)
 from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
 from nearjoin._storage import HandOverFolder
-from nearjoin._streams import delta_location, is_instance, is_query, open_stream, select_from_delta
+from nearjoin._streams import (
+    delta_location,
+    is_instance,
+    is_query,
+    may_be_spent,
+    open_stream,
+    select_from_delta,
+)
+from nearjoin._turns import turn_to_read
 
 
 class ArrowStream(Protocol):
@@ -47,8 +62,6 @@ TABLES = ("queries", "base", "exclude")
 
 PAIR_COLUMNS = ("query_id", "base_id")
 
-_ONE_QUERY = RLock()  # Calls in several threads may share a DuckDB connection.
-
 
 class HandedOver(NamedTuple):
     arguments: dict[str, Any]  # With a place that the program can read for each table.
@@ -69,7 +82,7 @@ def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOve
         if name == "base" and "queries" in copies and _is_self_join(arguments):
             copies[name] = copies["queries"]  # A stream can be read only once.
         elif not is_stored(arguments[name]):
-            with _reading(name), _ONE_QUERY if is_query(arguments[name]) else nullcontext():
+            with _reading(name), turn_to_read(arguments[name]):
                 rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
                 copies[name] = write_copy(rows, name, folder)
             _refuse_spent_stream(arguments, name, copies[name])
@@ -200,7 +213,7 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
     """Gives a matrix, or a table in one or more pieces."""
     table = arguments[name]
     if is_pandas(table):
-        return read_frame(table, name, *_id_rule(arguments, name), _column_options(arguments))
+        return _read_pandas(arguments, name)
     if (
         pieces := open_stream(table, _column_options(arguments), bool(arguments.get("vector_type")))
     ) is not None:
@@ -224,12 +237,24 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         )
     if arguments.get("vector_type") and (vectors := with_null_integers(table, matrix)) is not None:
         return iter([pa.table({"vector": vectors})])
+    if arguments.get("vector_type") and matrix.dtype.kind == "f" and isinstance(table, list | tuple):
+        refuse_promoted_integers(table)
     return matrix
+
+
+def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.ndarray:
+    rows = read_frame(arguments[name], name, *_id_rule(arguments, name), _column_options(arguments))
+    if isinstance(rows, np.ndarray) or not arguments.get("vector_type"):
+        return rows
+    first = next(rows)
+    column = arguments.get(PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
+    refuse_promoted_columns(arguments[name], first.schema, column)
+    return itertools.chain([first], rows)
 
 
 def _refuse_spent_stream(arguments: Mapping[str, Any], name: str, copy: Copy) -> None:
     may_be_empty = name != "exclude" and arguments.get("allow_empty")
-    if isinstance(arguments[name], pa.RecordBatchReader) and copy.rows == 0 and not may_be_empty:
+    if copy.rows == 0 and copy.matrix is None and not may_be_empty and may_be_spent(arguments[name]):
         raise InputError(
             f"the stream of {name} gave no rows: it is empty, has been read, or was closed by a later query",
             "give each DuckDB stream its own cursor(); if it may be empty, pass a table or a relation",

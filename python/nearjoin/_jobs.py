@@ -14,7 +14,7 @@ from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
 from nearjoin._process import NOTE_OF_EXIT, NOTE_OF_OFFER, Report, if_interrupted, run
 from nearjoin._result import Inputs, Result
-from nearjoin._storage import can_be_scratch, temporary_folder
+from nearjoin._storage import can_be_scratch, keep_after_the_cluster, temporary_folder
 
 
 @dataclass(frozen=True)
@@ -91,7 +91,11 @@ def join(
         if out is None:
             unstored = dict.fromkeys(["out", "version", "skipped_list"])
             return Result(report | unstored, Output(report).read(), inputs)
-        return Result(*iceberg.commit(report), inputs) if iceberg else Result(report, inputs=inputs)
+        if not iceberg:
+            return Result(report, inputs=inputs)
+        committed = iceberg.commit(report)
+        after_the_job.enter_context(if_interrupted(NOTE_OF_EXIT[0]))
+        return Result(*committed, inputs)
 
 
 @checked
@@ -111,4 +115,5 @@ def index(
     report = run(
         ["index"], locate_stored({"base": base, "out": out, "cluster": cluster, **options}), progress
     )
+    keep_after_the_cluster(report)
     return Index(report["out"], report)

@@ -47,8 +47,7 @@ class Result:
     ) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
-        if skipped := report.get("skipped_list"):
-            keep_after_the_cluster(skipped)
+        keep_after_the_cluster(report)
         self._inputs = inputs or Inputs()
         self._stored = stored or Output(report)
 

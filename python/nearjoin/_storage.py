@@ -1,16 +1,19 @@
 """Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
 
 import hashlib
+import io
 import os
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -19,9 +22,9 @@ from pyarrow import fs
 
 import nearjoin_engine
 from nearjoin._errors import Error, InputError, UnavailableError
-from nearjoin._lifetime import if_python_ends, kept_from_forks
+from nearjoin._lifetime import if_python_ends
 from nearjoin._options import Location
-from nearjoin._process import LOGGER, run
+from nearjoin._process import LOGGER, Report, run
 
 S3_SCHEME = "s3://"
 OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
@@ -98,27 +101,44 @@ class HandOverFolder:
         return digest.hexdigest()
 
 
+class _Sender(io.RawIOBase):
+    """It has no buffer, which a fork would send again."""
+
+    def __init__(self, line: socket.socket) -> None:
+        self._line = line
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, content: Any) -> int:
+        self._line.sendall(content)
+        return len(content)
+
+
 @contextmanager
 def _upload(url: str) -> Iterator[pa.NativeFile]:
-    """Through the program, which asks for any encryption."""
-    source, sink = os.pipe()
+    """Through the program, which asks for any encryption. A socket can be ended while a fork holds it."""
+    source, sink = socket.socketpair()
 
     def put() -> None:
         try:
-            run(["s3-put"], {"url": url}, stdin=source)
+            run(["s3-put"], {"url": url}, stdin=source.fileno())
         except Error as error:
             raise type(error)(f"Python cannot write {url}: {error.message}") from error
         finally:
-            os.close(source)
+            source.shutdown(socket.SHUT_RDWR)
 
-    with ThreadPoolExecutor(1) as thread:
+    with source, sink, ThreadPoolExecutor(1) as thread:
+        for end in (source, sink):
+            end.setblocking(True)  # Whatever the caller's default timeout is.
         stored = thread.submit(put)
         try:
-            with open(sink, "wb") as pipe, kept_from_forks(pipe):
-                yield pa.PythonFile(pipe, "w")
+            yield pa.PythonFile(_Sender(sink), "w")
         except BrokenPipeError:
             stored.result()  # It has the cause.
             raise
+        finally:
+            sink.shutdown(socket.SHUT_RDWR)
     stored.result()
 
 
@@ -130,9 +150,10 @@ def can_be_scratch(hand_over: HandOverFolder, size: int | str | None) -> bool:
     return size is not None or kind not in ("tmpfs", "ramfs")
 
 
-def keep_after_the_cluster(url: str) -> None:
+def keep_after_the_cluster(report: Report) -> None:
     """A folder that a report names stays when the temporary one around it goes."""
-    _REPORTED.add(url if url.startswith(S3_SCHEME) else os.path.realpath(url))
+    if url := report.get("skipped_list"):
+        _REPORTED.add(url if url.startswith(S3_SCHEME) else os.path.realpath(url))
 
 
 def _reported_in(folder: str) -> list[str]:
@@ -140,13 +161,11 @@ def _reported_in(folder: str) -> list[str]:
 
 
 @contextmanager
-def private_folder(prefix: str, parent: str | None = None) -> Iterator[str]:
+def private_folder(prefix: str, parent: str | None, guard: Sequence[str]) -> Iterator[str]:
+    """If Python ends, the command `guard` gets the folder as its last argument."""
     folder = os.path.abspath(tempfile.mkdtemp(prefix=prefix, dir=parent))
-    try:
+    with if_python_ends(*guard, folder), _removed_after(folder, lambda: _remove(os.path.realpath(folder))):
         yield folder
-    finally:
-        with _removing(folder):
-            _remove(os.path.realpath(folder))
 
 
 def _remove(path: str) -> None:
@@ -162,12 +181,24 @@ def _remove(path: str) -> None:
 
 
 @contextmanager
-def _removing(url: str) -> Iterator[None]:
+def _removed_after(url: str, remove: Callable[[], object]) -> Iterator[None]:
+    """It takes a second Ctrl-C to stop the removal."""
+
+    def attempt() -> None:
+        try:
+            with suppress(FileNotFoundError):
+                remove()
+        except (OSError, Error) as error:  # It must not hide how the job ended.
+            LOGGER.warning("cannot remove %s: %s", url, error)
+
     try:
-        with suppress(FileNotFoundError):
-            yield
-    except (OSError, Error) as error:  # It must not hide how the job ended.
-        LOGGER.warning("cannot remove %s: %s", url, error)
+        yield
+    finally:
+        try:
+            attempt()
+        except (KeyboardInterrupt, SystemExit):
+            attempt()
+            raise
 
 
 @contextmanager
@@ -177,18 +208,17 @@ def temporary_folder(
     """Below `parent`, or else in the system's place for temporary files."""
     place = None if parent is None else plain_url(parent)
     if place is None or not place.startswith(S3_SCHEME):
-        with private_folder(prefix, place) as folder, if_python_ends("rm", "-rf", "--", folder):
+        with private_folder(prefix, place, ["rm", "-rf", "--"]) as folder:
             if for_cluster and place is not None:  # It may run as another user of the parent's group.
-                with suppress(PermissionError):
+                with suppress(OSError):
                     os.chown(folder, -1, os.stat(place).st_gid)
                     os.chmod(folder, os.stat(place).st_mode & 0o2070 | 0o700)
             yield HandOverFolder(fs.LocalFileSystem(), folder)
         return
     url = f"{place.rstrip('/')}/{prefix}{uuid.uuid4().hex}"
     bucket, folder = open_url(url)
-    with if_python_ends(str(nearjoin_engine.program()), "s3-remove", f"--url={url}"):
-        try:
-            yield HandOverFolder(bucket, folder, S3_SCHEME)
-        finally:
-            with _removing(url):
-                run(["s3-remove"], {"url": url, "spare": _reported_in(url)})
+    with (
+        if_python_ends(str(nearjoin_engine.program()), "s3-remove", f"--url={url}"),
+        _removed_after(url, lambda: run(["s3-remove"], {"url": url, "spare": _reported_in(url)})),
+    ):
+        yield HandOverFolder(bucket, folder, S3_SCHEME)

@@ -3,7 +3,7 @@
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sized
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any
@@ -39,6 +39,16 @@ def is_instance(table: object, module: str, kind: str) -> bool:
 def is_query(table: object) -> bool:
     """Whether reading it runs something. A lazy frame may stand for a relation."""
     return is_instance(table, "duckdb", "DuckDBPyRelation") or is_instance(table, "polars", "LazyFrame")
+
+
+def may_be_spent(table: Any) -> bool:
+    """Of a table that has just given no rows: whether it may give its rows only once."""
+    if is_instance(table, "pyarrow.dataset", "Scanner"):
+        try:
+            table.to_table()
+        except pa.ArrowInvalid:
+            return True
+    return hasattr(type(table), "__arrow_c_stream__") and not isinstance(table, Sized)
 
 
 def delta_location(table: Any) -> str | None:
@@ -102,6 +112,8 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
         return _scan_polars(_with_arrow_types(table, options))
     if is_instance(table, "polars", "DataFrame"):
         table = _with_arrow_types(table, options)
+    elif is_instance(table, "polars", "Series"):
+        table = _with_arrow_types(table.to_frame("vector"), "vector").to_series()
     elif is_instance(table, "deltalake", "DeltaTable"):
         table = _open_delta(table)
     elif isinstance(table, pa.Array):

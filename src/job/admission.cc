@@ -176,6 +176,9 @@ void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const s
 JobSpec Essence(JobSpec spec) {
   spec.clear_iceberg();
   spec.mutable_tuning();  // An empty one is as good as none.
+  for (TableSpec* table : {spec.mutable_queries(), spec.mutable_base()}) {
+    if (table->id_column() == "id") table->clear_id_column();  // To name the default changes no row.
+  }
   if (spec.copies_folder().empty()) return spec;
   for (std::string* url :
        {spec.mutable_queries()->mutable_url(), spec.mutable_base()->mutable_url(), spec.mutable_exclude()}) {

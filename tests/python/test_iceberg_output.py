@@ -1,6 +1,7 @@
 """Iceberg tables as outputs, read back by PyIceberg from a real SQL catalog."""
 
 import datetime
+import errno
 import json
 import os
 import shutil
@@ -587,6 +588,30 @@ def test_ctrl_c_in_a_commit_says_that_it_may_have_landed(caplog):
     with pytest.raises(KeyboardInterrupt, match="may have committed"):
         join(table)
     assert "may have committed" in caplog.text
+
+
+def test_ctrl_c_after_a_commit_says_so_and_leaves_no_copy(monkeypatch, temporary_folder):
+    table, remove = new_table(), shutil.rmtree
+
+    def interrupt(*_, **__):
+        monkeypatch.setattr(shutil, "rmtree", remove)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(shutil, "rmtree", interrupt)
+    with pytest.raises(KeyboardInterrupt, match="too late to stop"):
+        nearjoin.join(QUERIES, BASE, 3, out=table)
+    assert history(table) == [3]
+    assert not any(temporary_folder.iterdir())
+
+
+def test_a_file_system_that_cannot_sync_folders(monkeypatch):
+    def sync_only_files(descriptor):
+        if os.path.isdir(descriptor):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", sync_only_files)
+    join(table := new_table(), patience=1)
+    assert history(table) == [3]
 
 
 def test_a_partition_whose_column_was_renamed():

@@ -50,6 +50,14 @@ def test_only_the_list_of_skipped_rows_outlasts_a_cluster(tmp_path, monkeypatch,
     assert {file for file in temporary.rglob("*") if file.is_file()} == files
 
 
+def test_an_indexs_list_of_skipped_rows_outlasts_it_too(tmp_path, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    np.save(tmp_path / "base.npy", np.vstack([BASE, BASE[0] * np.nan]))
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        index = nearjoin.index(tmp_path / "base.npy", tmp_path / "index", invalid="skip", cluster=cluster)
+    assert any(Path(index.report["skipped_list"]).iterdir())
+
+
 @pytest.mark.parametrize("options", [{"state": "state"}, {"serve": ["items", "."]}])
 def test_records_disturb_no_table_and_stay_where_they_are(tmp_path, monkeypatch, options):
     monkeypatch.chdir(tmp_path)

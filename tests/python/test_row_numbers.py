@@ -136,3 +136,12 @@ def test_groups_do_not_link_row_numbers_with_ids(tmp_path):
     pq.write_table(make_table(BASE[:3], [2, 0, 1]), path := tmp_path / "rows.parquet")
     with pytest.raises(nearjoin.UsageError, match="row numbers"):
         nearjoin.join(path, path, 1, query_row_ids=True).groups()
+
+
+def test_a_retry_is_the_same_job_after_its_input_has_gone(tmp_path):
+    for name in "one", "other":
+        pq.write_table(make_table(BASE), tmp_path / name)
+    job = {"exclude_self": True, "out": tmp_path / "out", "job_id": "night"}
+    first = nearjoin.join(tmp_path / "one", tmp_path / "other", **job)
+    (tmp_path / "one").unlink()
+    assert nearjoin.join(tmp_path / "one", tmp_path / "other", **job).version == first.version

@@ -198,6 +198,21 @@ def test_a_copy_asks_for_encryption(server, monkeypatch, tmp_path):
         nearjoin.join(QUERIES, BASE, scratch=server.new_bucket(), out=tmp_path / "out")
 
 
+def test_a_fork_leaves_a_copy_whole(server):
+    script = f"""
+import multiprocessing, nearjoin, pyarrow as pa
+batch = pa.record_batch({{"vector": [[1.0]]}})
+def batches():
+    for _ in range(3):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(int)
+        yield batch
+base = pa.RecordBatchReader.from_batches(batch.schema, batches())
+assert len(nearjoin.join([[1.0]], base, scratch="{server.new_bucket()}")) == 3
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
 def test_copies_go_when_python_is_killed(server):
     bucket = server.new_bucket().removeprefix("s3://")
     script = f"""

@@ -1,7 +1,9 @@
 """`scratch` names both the folder for handing tables over and the program's own."""
 
+import errno
 import json
 import tempfile
+from unittest.mock import Mock
 
 import pyarrow.parquet as pq
 import pytest
@@ -62,3 +64,8 @@ def test_copies_in_a_public_folder_are_not_public(tmp_path, cluster, on_cluster)
 
     assert_nearest(nearjoin.join(Queries(), BASE, scratch=tmp_path, cluster=cluster if on_cluster else None))
     assert modes == [0o770 if on_cluster else 0o700]
+
+
+def test_a_folder_whose_group_the_container_does_not_know(tmp_path, cluster, monkeypatch):
+    monkeypatch.setattr("os.chown", Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
+    assert_nearest(nearjoin.join(QUERIES, BASE, scratch=tmp_path, cluster=cluster))

@@ -350,6 +350,21 @@ def test_a_mask_leaves_the_other_rows_of_bfloat16_alone(form):
     )
 
 
+@pytest.mark.parametrize("form", [list, pd.Series, lambda rows: pd.DataFrame({"embedding": rows})])
+def test_a_row_of_floats_makes_no_numbers_of_bfloat16(form):
+    halves, dims = (BASE.view(np.uint32) >> 16).astype(np.uint16), BASE.shape[1]
+    for stand_in in np.ma.masked_all(dims), np.full(dims, np.nan), np.zeros(dims):
+        with pytest.raises(nearjoin.InputError, match="rows of integers beside rows of floats"):
+            nearjoin.join(QUERIES, form([*halves, stand_in]), vector_type="bfloat16", invalid="skip")
+    assert nearjoin.join(form([*QUERIES.tolist(), [0] * dims]), halves, vector_type="bfloat16")
+
+
+def test_a_polars_series_of_objects_is_refused():
+    rows = pl.Series(list(np.ones((3, 4), np.uint8)), dtype=pl.Object)
+    with pytest.raises(nearjoin.InputError, match="holds Python objects"):
+        nearjoin.join(rows, rows, vector_type="bits", metric="hamming")
+
+
 def test_duckdbs_padded_bits_are_refused():
     rows = duckdb.sql("select 1 as id, '10101010'::BIT as code")
     with pytest.raises(nearjoin.InputError, match="type BIT"):
@@ -375,6 +390,25 @@ def test_a_stream_that_has_ended_is_no_empty_table(name):
         nearjoin.join(**tables | {name: stream})
 
 
+def test_other_kinds_of_spent_stream_are_told_from_empty_tables():
+    pairs = pa.table({"query_id": [0], "base_id": [0]})
+    (reader := pairs.to_reader()).read_all()
+    pa.table(batches := pl.from_arrow(pairs).lazy().collect_batches())
+    for spent in batches, ds.Scanner.from_batches(reader):
+        with pytest.raises(nearjoin.InputError, match="the stream of exclude gave no rows"):
+            nearjoin.join(QUERIES, BASE, exclude=spent)
+    none = pairs[:0]
+    for empty in none, ds.dataset(none).scanner(), pl.from_arrow(none).lazy(), duckdb.from_arrow(none):
+        assert_nearest(nearjoin.join(QUERIES, BASE, exclude=empty))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB shows it as a relation with no rows")
+def test_a_relation_over_a_spent_reader():
+    (reader := pa.table({"query_id": [0], "base_id": [0]}).to_reader()).read_all()
+    with suppress(nearjoin.InputError):
+        assert not nearjoin.join(BASE[:1], BASE[:1], exclude=duckdb.from_arrow(reader))
+
+
 def test_the_hint_for_a_list_of_bytes_works():
     rows = [row.tobytes() for row in QUERIES]
     with pytest.raises(nearjoin.InputError, match=r"pyarrow.array\(queries\)"):
@@ -392,11 +426,14 @@ def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path):
         nearjoin.join([[1.0, 1.0]], frame)
 
 
-def test_threads_may_share_a_duckdb_connection():
+@pytest.mark.parametrize("as_frames", [False, True])
+def test_threads_may_share_a_duckdb_connection(as_frames):
     connection = duckdb.connect()
     tables = [
         connection.sql("select range as id, [range::float] as vector from range(500000)") for _ in range(4)
     ]
+    if as_frames:
+        tables = [table.pl(1000, lazy=True) for table in tables]
     with ThreadPoolExecutor(4) as threads:
         results = list(threads.map(lambda base: nearjoin.join([[1e6]], base, 1, metric="l2"), tables))
     assert [result.to_numpy().base_ids.item() for result in results] == [499_999] * 4

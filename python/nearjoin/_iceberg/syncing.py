@@ -1,8 +1,8 @@
 """Makes what PyIceberg wrote to a file system survive a power loss."""
 
+import errno
 import os
 from collections.abc import Iterable
-from contextlib import suppress
 from pathlib import Path
 
 from pyiceberg.io.pyarrow import PyArrowFileIO
@@ -15,8 +15,12 @@ def sync(locations: Iterable[str]) -> None:
     for file in files:
         _sync(file)
     for folder in {up for file in files for up in file.parents if up.stat().st_dev == file.stat().st_dev}:
-        with suppress(PermissionError):  # Then this user has not made it.
+        try:
             _sync(folder)
+        except OSError as error:
+            # This user has not made it, or its file system cannot sync folders.
+            if not isinstance(error, PermissionError) and error.errno != errno.EINVAL:
+                raise
 
 
 def _sync(path: Path) -> None:
