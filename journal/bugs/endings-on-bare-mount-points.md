@@ -1,8 +1,25 @@
-# Two false endings on bare mount points (open)
+# Endings that rested on a bare mount point
 
-**Found by** the simulator at `2475b0b`. Neither has been tried on the real program.
+**Found by** the simulator at `2475b0b`, in seeds 63413 and 6007. The other outputs were then searched for the same mistake.
 
-| Seed | Cause | Proposed fix |
+**How it showed.** A share that is not mounted leaves an empty folder, where writes succeed.
+
+| When | What was reported | On the real program |
 |---|---|---|
-| 63413 | The leader loses its share as a one-file upload begins, writes the file to its own disk, and reports a commit | After the swap, outside S3, require the job's marker and its name in the footer, or commit again |
-| 6007 | A coordinator on a bare state folder starts an unconfirmed job. The workers find no plan, so it stores and reports a failure on its own disk | Start no job, and report no ending, while the state folder is unconfirmed |
+| The share is away as the upload of one file begins | A commit, with no file | Shown, under `--serve` |
+| It leaves just before a log entry with a checkpoint, and stays away | A commit, with no version | Shown |
+| It is away just for an entry, or leaves before an Iceberg offer | The same | Not shown |
+| Without a cluster, it leaves just after the entry | A failure, with new rows | Shown |
+| The leader lacks `--state`, and a job waits for workers | A failure that only its own disk had | Shown |
+
+**Cause.** A write was taken to be on the share if the job's marker was in sight around it, and one file was not checked at all. The next try then found the stray write, and believed it.
+A local job's records leave with its output, so its next try knew of no decision. And a leader started jobs before any worker had found its state folder.
+
+**Fix.** After each publishing write, the marker must be in sight, and then the write. Without the marker, a table or an offer counts only beside some of its rows.
+An upload finishes only in a folder that still has its name. A local job that could not be withdrawn waits for its output. No job starts until the state folder is confirmed.
+
+One file has nothing beside it to tell by. So a share that leaves twice in one commit, just as the upload begins and just as it ends, could still mislead.
+
+**Tests.** `LeavingShareTest`, `BareStateTest`, `Files.AnUploadDoesNotFinishInAFolderThatHasLostItsName` and `test_bare_mount_points.py`.
+
+**Cost.** Outside S3, a commit reads its entry or footer back. That was not timed.

@@ -34,6 +34,13 @@ std::optional<Error> FaultOf(const std::function<void()>& call, bool gives_up = 
   }
 }
 
+// For a node that may lack the output's share. The last look allows for one that has just come back.
+std::optional<JobStatus> FindOnShare(const Plan& plan, const Output& output) {
+  auto published = output.FindPublished();
+  if (!published || IsS3(plan.spec().out())) return published;
+  return output.IsBare() ? std::nullopt : output.FindPublished();
+}
+
 // The same command, run twice at once, is one job, and the first to end it deletes its working files.
 // That makes the second fail, whose own error would only mislead.
 JobStatus UnlessOvertaken(const Ledger& ledger, const Plan& plan, Output& output, JobStatus status) {
@@ -147,7 +154,7 @@ class Committer {
   void LookForEnding() {
     UseOutput([&] {
       const bool sees_output = SeesOutput(store_, plan_);
-      Settle(output_->FindPublished());
+      Settle(sees_output ? output_->FindPublished() : FindOnShare(plan_, *output_));
       if (!sees_output) throw UnseenOutputError(plan_);
     });
     Settle(ledger_.ReadEnding(plan_));
@@ -169,6 +176,7 @@ class Committer {
 
   bool MayLand() const {
     if (facts_.decision == Decision::kCommit) return output_->HasOpenAttempt();
+    if (options_.may_have_landed) return true;
     // With no decision to commit, an output that cannot be read holds up no ending.
     bool was_attempted = false;
     FaultOf([&] { was_attempted = output_->HasOpenAttempt() || output_->FindPublished(); },
@@ -183,10 +191,10 @@ class Committer {
 
   void Withdraw() {
     const auto fault = FaultOf([&] {
-      Settle(output_->FindPublished());
+      Settle(FindOnShare(plan_, *output_));
       if (facts_.is_settled) return;
       output_->Withdraw(options_.now_us);
-      Settle(output_->FindPublished());
+      Settle(FindOnShare(plan_, *output_));
     });
     facts_.withdrawal = fault ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
     facts_.may_land.reset();
@@ -404,11 +412,18 @@ Error UnseenOutputError(const Plan& plan) {
       "give every node the same output folder, and do not delete it while a job runs"};
 }
 
+void RequireOnShare(Store& store, const Plan& plan, const std::function<bool()>& is_there) {
+  if (!SeesOutput(store, plan)) throw UnseenOutputError(plan);
+  if (IsS3(plan.spec().out()) || is_there()) return;
+  throw Error(ErrorKind::kUnavailable,
+              std::format("the result was written, yet is not in {}", plan.spec().out()));
+}
+
 std::optional<Outcome> FindOutcome(Store& store, const Plan& plan, Pool& store_pool) {
   auto outcome = Ledger(store, plan.state_url()).ReadOutcome(plan);
   if (outcome) return outcome;
   FaultOf([&] {
-    if (const auto published = OpenOutput(store, plan, store_pool)->FindPublished())
+    if (const auto published = FindOnShare(plan, *OpenOutput(store, plan, store_pool)))
       *outcome.emplace().mutable_status() = *published;
   });
   return outcome;

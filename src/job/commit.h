@@ -1,6 +1,7 @@
 // How a job ends. Any number of coordinators may run any of this at once, and at any later time.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <span>
@@ -34,6 +35,9 @@ std::vector<Task> TasksWithDamagedParts(Store& store, const Plan& plan, std::spa
 // the job nor commit it.
 bool SeesOutput(Store& store, const Plan& plan);
 Error UnseenOutputError(const Plan& plan);
+// After the write that publishes a job, which went to this node's own disk if the share was away just then.
+// Throws unless the marker is in sight, and `is_there` holds after that.
+void RequireOnShare(Store& store, const Plan& plan, const std::function<bool()>& is_there);
 
 struct CommitOptions {
   int64_t now_us = 0;
@@ -44,6 +48,8 @@ struct CommitOptions {
   // An input that this node does not find may be there for others. It then fails no job, even on the last
   // try.
   bool may_lack_inputs = false;
+  // An earlier try could not withdraw the job. Records that lie in the output may be out of sight with it.
+  bool may_have_landed = false;
 };
 
 // What is settled about a job that may have run before: its stored outcome or, if that is lost, the word of

@@ -140,6 +140,9 @@ class FileOutput : public Output {
       throw;
     }
     Swap(*upload, replaced, now_us);
+    // Only the uploads of a node that serves hold on to the folder where they began.
+    if (KeepsRecords() && !IsS3(url_))
+      RequireOnShare(store_, plan_, [&] { return std::ranges::count(ReadFooter().jobs, Tag()) > 0; });
     return status;
   }
 

@@ -51,8 +51,7 @@ class IcebergOutput : public Output {
       *offer.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
     if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
     WriteOnce(std::move(offer));
-    // The share may have gone just before the write, which then went to this node's own disk.
-    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+    RequireOnShare(store_, plan_, [&] { return store_.Stat(OfferUrl()).has_value(); });
     if (auto status = FindPublished()) return std::move(*status);
     throw Error(ErrorKind::kInput, std::format("the job was withdrawn from {}", url_));
   }
@@ -61,6 +60,12 @@ class IcebergOutput : public Output {
     const auto offer = Read(OfferUrl());
     if (!offer || offer->status().state() != JobStatus::COMMITTED) return std::nullopt;
     return offer->status();
+  }
+
+  bool IsBare() const override {
+    const ResultOffer offer = Read(OfferUrl()).value_or(ResultOffer());
+    if (offer.parts().empty()) return store_.ListNames(url_).size() <= 1;
+    return std::ssize(MissingParts(store_, plan_, offer.parts())) == offer.parts_size();
   }
 
   // Nobody commits an offer unless its job's ending says so.

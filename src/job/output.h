@@ -44,6 +44,8 @@ class Output {
   virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
   // The job's ending, if the output itself proves that the job was published there.
   virtual std::optional<JobStatus> FindPublished() const = 0;
+  // Whether what it shows has none of its rows beside it, as after a write to a bare mount point.
+  virtual bool IsBare() const { return false; }
   // Whether a write that would publish the job has begun, and may still land.
   virtual bool HasOpenAttempt() const = 0;
   // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.

@@ -21,6 +21,7 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
+#include "store/url.h"
 #include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
@@ -114,8 +115,9 @@ class TableOutput : public Output {
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
     };
     if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
-      // The share may have gone just before the write, which then went to this node's own disk.
-      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+      RequireOnShare(store_, plan_, [&] {
+        return NoteAt(store_, url_, *version, "nearjoinJobId") == RunIdOf(plan_) || FindPublished();
+      });
       status.mutable_report()->set_version(*version);
     } else {
       status.set_state(JobStatus::SUPERSEDED);
@@ -136,11 +138,24 @@ class TableOutput : public Output {
     return status;
   }
 
+  bool IsBare() const override {
+    const auto is_there = [&](const delta::File& file) { return store_.Stat(file.url).has_value(); };
+    // A version may be replaced and cleaned up while its files are looked for.
+    for (int64_t version = -1;;) {
+      const delta::Table table = delta::ReadTable(store_, url_).value_or(delta::Table());
+      if (table.files.empty()) return store_.ListNames(url_).size() <= 1;
+      if (std::ranges::any_of(table.files, is_there)) return false;
+      if (std::exchange(version, table.version) == table.version) return true;
+    }
+  }
+
   bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunIdOf(plan_)); }
 
   void Withdraw(int64_t now_us) const override {
     // A bare mount point, or a wrong endpoint, says nothing of what others can still write.
-    if (!SeesOutput(store_, plan_) && store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
+    if (!SeesOutput(store_, plan_) &&
+        (store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty() ||
+         (!IsS3(url_) && IsBare())))
       throw UnseenOutputError(plan_);
     const auto close_attempt = [&] {
       delta::ForestallAttempt(store_, url_, RunIdOf(plan_), now_us / 1000);

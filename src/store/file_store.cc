@@ -270,7 +270,7 @@ class FileUpload final : public Upload {
   void Finish() override {
     Sync();
     // One that another upload has removed must not remove that one's in turn.
-    if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
+    if (!StatusOf(temporary_) || HasLostItsMount()) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later
     // does the same to this one.
     RemoveOtherTemporaries(entry_.path(), temporary_);
@@ -304,6 +304,13 @@ class FileUpload final : public Upload {
  private:
   static std::string VersionOf(const std::optional<struct stat>& status) {
     return status ? Describe("", *status).version : "";
+  }
+
+  // An entry may hold on to a folder that a share has covered or left since.
+  bool HasLostItsMount() const {
+    const auto held = StatusOf(entry_.path().parent_path());
+    const auto named = StatusOf(path_.parent_path());
+    return !held || !named || held->st_dev != named->st_dev;
   }
 
   // Nobody may read the new file who could not read the old one. So a step that is refused leaves it closed.

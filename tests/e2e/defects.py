@@ -130,6 +130,11 @@ def slow_scratch(cluster, node, folder, seconds):
     restart_with(cluster, node, env=env)
 
 
+def leaving_share(folder):
+    """An environment, to which the settings of `leaving_share.cc` must be added."""
+    return _preloading("leaving_share.cc", f"{folder}/leaving.so")
+
+
 def pausing_after(pattern, folder):
     """An environment, in which the first process to store a file whose path fits the pattern pauses."""
     settings = f'-DPATTERN="{pattern}"', f'-DMARK="{folder}/paused"'

@@ -165,6 +165,14 @@ TEST_F(Files, ServedRootsHoldAgainstLinksAndDots) {
   EXPECT_EQ(store->Get(root + "/served-not/secret"), "secret");
 }
 
+TEST_F(Files, AnUploadDoesNotFinishInAFolderThatHasLostItsName) {
+  const auto guarded = OpenStore({root});
+  const auto upload = guarded->StartUpload(root + "/share/file");
+  fs::rename(root + "/share", root + "/covered");
+  EXPECT_THAT([&] { upload->Finish(); }, Fails(ErrorKind::kUnavailable, "cannot write"));
+  EXPECT_FALSE(store->Stat(root + "/covered/file"));
+}
+
 TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {
   fs::create_directories(root + "/real/deep");
   fs::create_symlink("real/deep", root + "/link");

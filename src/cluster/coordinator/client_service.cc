@@ -85,6 +85,8 @@ Detached ClientService::OnRequest(Address client, Request request) {
       *response.mutable_job() = co_await Admit(pending->second);
       if (MayLackShares() && !HasEnded(response.job())) {
         co_await scope_.Sleep(kWaitingAnswerSeconds);
+        if (MayLackShares() && roster_.alive() >= std::max(submit.min_workers(), 1U))
+          throw UnconfirmedError(queue_.state_url());
         response.set_allocated_unconfirmed(response.release_job());
       }
     } else if (request.has_cancel()) {

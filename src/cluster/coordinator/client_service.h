@@ -30,6 +30,8 @@ class ClientService {
         knows_submits_at_(runtime.Now() + (has_predecessor ? kTakeOverSeconds : 0)) {}
 
   Detached OnRequest(Address client, Request request);
+  // The state folder may be a bare mount point. No job may then run, since its ending would be stored there.
+  bool MayLackShares() const;
 
  private:
   using Caller = std::pair<Address, uint64_t>;  // With the number of its request.
@@ -52,7 +54,6 @@ class ClientService {
   Pending FirstCommand(Pending one) const;
   Future<Admission> Draft(const Pending& pending);
   Future<Admission> Accept(Plan draft);
-  bool MayLackShares() const;
   bool MayPass(const Error& error) const;
   // Why this leader takes no new job like this one at present.
   std::optional<Error> Obstacle(const Request::Submit& submit) const;

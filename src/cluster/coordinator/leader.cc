@@ -83,7 +83,7 @@ void Leader::DealSoon() {
 
 void Leader::Deal() {
   is_deal_due_ = false;
-  if (is_halted_ || !queue_.is_known()) return;
+  if (is_halted_ || !queue_.is_known() || clients_.MayLackShares()) return;
   const auto [stopped, started, resized] = crews_.Deal(runtime_.Now());
   for (const std::string& job_id : stopped) {
     note_(std::format("job {} gives its workers to another", job_id));

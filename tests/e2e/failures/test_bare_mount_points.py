@@ -1,0 +1,59 @@
+"""A share that is not mounted leaves an empty folder, where writes succeed. No ending may rest on those."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import defects
+import pytest
+from harness import UNAVAILABLE, wait_until
+from oracle import read_rows
+
+pytestmark = pytest.mark.skipif(not defects.CAN_MOUNT, reason="needs mount namespaces")
+
+LOOKS = range(12)
+"""Those of a commit, from its decision to just after its write."""
+
+
+def test_a_file_is_committed_wherever_its_share_is_away(nearjoin, start_cluster, small_tables, tmp_path):
+    library = defects.leaving_share(tmp_path)
+
+    def rows(leaves):
+        (share := tmp_path / f"share-{leaves}").mkdir()
+        cluster = start_cluster(1, "--threads", 1, "--standbys", 0, "--serve", tmp_path.parent)
+        env = library | {"SHARE": str(share), "LEAVES": str(leaves), "RETURNS": str(leaves + 3)}
+        defects.restart_with(cluster, cluster.coordinators[0], env=env, launcher=defects.OWN_MOUNTS)
+        nearjoin.run("join", *small_tables, "-k", 1, "--out", share / "a.parquet", "--cluster", cluster.file)
+        return len(read_rows(share / "a.parquet"))
+
+    assert {rows(leaves) for leaves in LOOKS[::3]} == {50}
+
+
+def test_a_local_job_fails_only_if_it_has_changed_no_row(nearjoin, small_tables, tmp_path):
+    library = defects.leaving_share(tmp_path)
+
+    def ending(leaves):
+        share = tmp_path / f"share-{leaves}"
+        join = ["join", *small_tables, "--out", share / "table", "--threads", 1]
+        nearjoin.run(*join, "-k", 1)
+        env = library | {"SHARE": str(share), "LEAVES": str(leaves), "RETURNS": str(leaves + 60)}
+        run = nearjoin.run(*join, "-k", 2, env=env, launcher=defects.OWN_MOUNTS, code=None)
+        return run.returncode == 0, len(read_rows(share / "table"))
+
+    with ThreadPoolExecutor(len(LOOKS)) as pool:
+        assert set(pool.map(ending, LOOKS)) - {(False, 50)} == {(True, 100)}
+
+
+def test_a_job_does_not_end_on_a_bare_state_folder(nearjoin, start_cluster, small_tables, tmp_path):
+    cluster = start_cluster(1, "--threads", 1, "--standbys", 0)
+    cluster.kill(cluster.workers[0])
+    defects.unmount(cluster, cluster.coordinators[0], cluster.folder / "state")
+    (cluster.folder / "state/identity").unlink()  # As if no coordinator had ever had the share.
+    options = ["--cluster", cluster.file, "--min-workers", 1, "--patience", 10]
+    join = nearjoin.start("join", *small_tables, "-k", 1, "--out", tmp_path / "out", *options)
+    own_disk = f"/proc/{cluster.coordinators[0]['pid']}/root{cluster.folder}/state"
+    wait_until(lambda: any(Path(own_disk).glob("queue/*")))
+    cluster.restart(cluster.workers[0])
+    said = join.communicate(timeout=120)[1]
+    assert join.returncode == UNAVAILABLE, said
+    assert "no worker has found the coordinator's records" in said
+    assert not any(Path(own_disk).glob("jobs/*/ending.json"))

@@ -1,0 +1,141 @@
+// The output's share leaves at each call of a commit in turn, for a moment or for good.
+#include "job/admission.h"
+#include "job/commit.h"
+#include "job/ledger.h"
+#include "job/output.h"
+#include "store/url.h"
+#include "support/tables.h"
+#include "table/reading/table_file.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr int kForGood = 1'000'000;
+
+class LeavingShare : public Store {
+ public:
+  std::vector<ObjectInfo> List(const std::string& folder) override { return At(folder).List(folder); }
+  std::optional<ObjectInfo> Stat(const std::string& url) override { return At(url).Stat(url); }
+  std::optional<std::string> Get(const std::string& url) override { return At(url).Get(url); }
+  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+    At(object.url).Read(object, offset, out);
+  }
+  void Put(const std::string& url, std::string_view bytes) override { At(url).Put(url, bytes); }
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    return At(url).PutIfAbsent(url, bytes);
+  }
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override { return At(url).StartUpload(url); }
+  void Delete(const std::string& url) override { At(url).Delete(url); }
+  void DeleteFolder(const std::string& folder) override { At(folder).DeleteFolder(folder); }
+
+  MemoryStore shared;
+  int calls_before = kForGood;
+  int calls_away = 0;
+
+ private:
+  Store& At(const std::string& url) {
+    return IsWithin(url, "/share") && calls_before-- <= 0 && calls_away-- > 0 ? own_disk_ : shared;
+  }
+
+  MemoryStore own_disk_;
+};
+
+struct Form {
+  std::string name;
+  int earlier_jobs = 0;
+  bool has_rows = true;
+};
+
+void PrintTo(const Form& form, std::ostream* out) { *out << form.name; }
+
+class LeavingShareTest : public testing::TestWithParam<Form> {
+ protected:
+  // A job whose workers are done.
+  std::pair<Plan, Outcome> Finished(Store& store, int number) {
+    Submission submission{.job_id = std::format("job{}", number),
+                          .state_url = "/state",
+                          .machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}},
+                          .submitted_us = number + 1};
+    const std::string& form = GetParam().name;
+    JobSpec& spec = submission.spec;
+    spec.mutable_base()->set_url("/t.parquet");
+    spec.set_out(form == "File" ? "/share/out.parquet" : "/share/out");
+    spec.set_single_file(form == "File");
+    spec.set_allow_empty(true);
+    if (form.ends_with("Offer")) {
+      spec.set_out("/share/out.nearjoin-iceberg");
+      spec.mutable_iceberg()->set_columns(table::SchemaToBytes({}));
+    }
+    if (form == "Index") {
+      spec.set_kind(JobSpec::INDEX);
+    } else {
+      *spec.mutable_queries() = spec.base();
+      spec.set_k(1);
+    }
+    const Plan plan = Admit(store, submission, pool)->plan;
+    Outcome proposal;
+    *proposal.mutable_status() = StatusOf(plan);
+    proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+    if (GetParam().has_rows) {
+      Part& part = *proposal.add_parts();
+      part.set_path(PartFolder(plan) + "/0.pq");
+      part.set_size(4);
+      store.Put(PartRoot(plan) + "/" + part.path(), "rows");
+    }
+    return {plan, proposal};
+  }
+
+  // As a leader does: it waits out a fault at first, and then tries to end the job.
+  JobStatus::State EndingOf(Store& store, const Plan& plan, const Outcome& proposal) {
+    for (const bool is_last_try : {false, false, true, true}) {
+      try {
+        const JobStatus status = Commit(store, plan, proposal, {.is_last_try = is_last_try}, pool);
+        if (status.state() != JobStatus::RUNNING) return status.state();
+      } catch (const Error& error) {
+        EXPECT_EQ(error.kind(), ErrorKind::kUnavailable) << error.what();
+      }
+    }
+    return JobStatus::RUNNING;
+  }
+
+  Pool pool;
+};
+
+TEST_P(LeavingShareTest, AJobIsCalledCommittedExactlyIfTheShareHasIt) {
+  MemoryStore before;
+  before.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
+  for (int number = 0; number < GetParam().earlier_jobs; ++number) {
+    const auto [plan, proposal] = Finished(before, number);
+    Ledger(before, "/state").End(Commit(before, plan, proposal, {}, pool));
+    DeleteLeftovers(before, plan, pool);
+  }
+  const auto [plan, proposal] = Finished(before, GetParam().earlier_jobs);
+  for (const int away : {1, 2, 3, 4, 6, 9, kForGood}) {
+    for (int leaves = 0;; ++leaves) {
+      SCOPED_TRACE(std::format("away for {} calls after {}", away, leaves));
+      LeavingShare store;
+      for (const char* folder : {"/share", "/state"}) {
+        for (const ObjectInfo& file : before.List(folder)) store.Put(file.url, *before.Get(file.url));
+      }
+      store.calls_before = leaves;
+      store.calls_away = away;
+      const JobStatus::State ending = EndingOf(store, plan, proposal);
+      if (ending != JobStatus::RUNNING) {
+        EXPECT_EQ(ending == JobStatus::COMMITTED,
+                  OpenOutput(store.shared, plan, pool)->FindPublished().has_value());
+      }
+      if (store.calls_away < away) continue;
+      EXPECT_EQ(ending, JobStatus::COMMITTED);
+      break;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Outputs, LeavingShareTest,
+                         testing::Values(Form{"File", 0, false}, Form{"NewTable"}, Form{"Table", 1},
+                                         Form{"Checkpoint", 10}, Form{"EmptyCheckpoint", 10, false},
+                                         Form{"Offer"}, Form{"EmptyOffer", 0, false}, Form{"Index"}),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace nearjoin
