@@ -46,5 +46,6 @@ if(NEARJOIN_TESTS)
   # The simulator runs each cluster on one thread, and on stacks that ThreadSanitizer cannot follow.
   if(NOT NEARJOIN_SANITIZE MATCHES thread)
     add_subdirectory(tests/sim)
+    add_subdirectory(tests/search)
   endif()
 endif()

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "kernel/score.h"
 #include "kmeans/tree.h"
@@ -55,7 +56,8 @@ bool LandmarksPay(size_t lists, double rivals) {
   constexpr double kFewestLists = 8192;
   // Without clear clusters, a query's lists are strewn over many groups.
   constexpr double kFewestListsPerRival = 500;
-  return static_cast<double>(lists) >= std::max(kFewestLists, kFewestListsPerRival * rivals);
+  return PaysInMethod("landmarks",
+                      static_cast<double>(lists) >= std::max(kFewestLists, kFewestListsPerRival * rivals));
 }
 
 Landmarks::Landmarks(const Matrix& centroids, const kmeans::Frame& frame)

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 
 namespace nearjoin::ivf {
 namespace {
@@ -16,7 +17,8 @@ bool SuitsSieve(uint64_t base_rows, uint32_t lists, double rivals, double fewest
   // Among clear clusters, most of a query's own cluster passes.
   constexpr double kFewestRivals = 12;
   const double rows = static_cast<double>(base_rows) / lists;
-  return rows >= kFewestSievedRows && rivals >= kFewestRivals && rows * rivals >= fewest_pairs;
+  return PaysInMethod("sieve",
+                      rows >= kFewestSievedRows && rivals >= kFewestRivals && rows * rivals >= fewest_pairs);
 }
 
 // Over those for a recall of 0.95, which the rivals tell.
@@ -63,8 +65,10 @@ bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double r
   // A cluster must move both copies, which only many queries repay.
   const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 4;
   const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
-  return base_rows <= most_rows_per_query * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
-         kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;
+  const double saved = kSavedShare * probes / lists * static_cast<double>(queries);
+  return SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
+         PaysInMethod("spilling",
+                      base_rows <= most_rows_per_query * queries && saved > kWeighList * lists + kSecondCopy);
 }
 
 double SpilledBreadthFor(double recall) { return 0.35 * std::max(1.0, RelativeProbesFor(recall)); }

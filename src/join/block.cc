@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "join/exclusions.h"
 #include "join/itinerary.h"
@@ -277,7 +278,8 @@ Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<
 }
 
 size_t MostProbes(const Plan& plan) {
-  return plan.layout().span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe;
+  return SizeOf("probes", kProbesPlannedFor,
+                plan.layout().span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe);
 }
 
 // The sample ignores the threshold, so that queries without a match still show how far they would probe.

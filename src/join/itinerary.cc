@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/choices.h"
 #include "base/hash.h"
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
@@ -269,6 +270,7 @@ class Probed final : public Itinerary {
       if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
     }
     Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
+    NoteShortcut("second round", !further.values.empty());
     if (further.size() < queries_.size()) round.rest = further.size();
     round.rests_on_floors = bearings_.first_floors().empty();
     return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));

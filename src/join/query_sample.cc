@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/choices.h"
 #include "ivf/calibration.h"
 #include "ivf/limits.h"
 #include "ivf/sizing.h"
@@ -187,7 +188,7 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
   }
   const ivf::Quality quality =
       held_out.empty() ? ivf::Quality() : ivf::Evaluate(lists, metric, measuring.truth, rule, pool);
-  if (spec.nprobe() == 0 && (quality.share > kLargestShare ||
+  if (spec.nprobe() == 0 && (!PaysInMethod("probing", quality.share <= kLargestShare) ||
                              ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))) {
     return {};
   }

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/arrow_status.h"
+#include "base/choices.h"
 #include "kernel/score.h"
 #include "plan/shortcuts.h"
 #include "plan/steps.h"
@@ -144,6 +145,8 @@ double LongestRow(std::span<const Matrix> pieces) {
   }
   return longest;
 }
+
+bool SketchingOdds::are_good() const { return PaysInPlan("sketches", quiet_lead_ > 0 && credit_ > 0); }
 
 void SketchingOdds::Note(const Visit& visit) {
   constexpr size_t kQueriesPerFinder = 32;

@@ -44,7 +44,7 @@ class SketchingOdds {
     bool was_sketched;
   };
 
-  bool are_good() const { return quiet_lead_ > 0 && credit_ > 0; }
+  bool are_good() const;
   void Note(const Visit& visit);
 
  private:

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "exchange/keys.h"
 #include "join/id_room.h"
@@ -243,6 +244,7 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
 
 Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const {
   Require(Supports(Shortcut::kSketches, spec) && !search.margin && shard_, "a search that sketches support");
+  NoteShortcut("sketches");
   std::vector<double> floors(tile.errors.size());
   for (size_t query = 0; query < floors.size(); ++query)
     floors[query] = LoweredFloor(MetricOf(spec), search.floors[query], tile.errors[query], longest_row_);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "base/error.h"
 #include "base/ragged.h"
@@ -46,6 +47,7 @@ class CodedShard::Finder {
   }
 
   Hits Find() {
+    NoteShortcut("codes");
     Hits hits{.offsets = {0}, .pairs = Seek(CountUpTo(shortlists_.size()))};
     std::vector<uint32_t> misled;
     for (uint32_t query = 0; query < shortlists_.size(); ++query) {

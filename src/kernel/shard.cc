@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/choices.h"
 #include "base/error.h"
 #include "kernel/collect/collector.h"
 #include "kernel/prepare/prepared_shard.h"
@@ -41,6 +42,7 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
           "centroids and probes to sieve by");
   Require(!search.distinct || prepared_->groups.count() > 0, "groups for a distinct search");
   const std::optional<kernel::Repeats> repeats = kernel::Repeats::Of(search);
+  NoteShortcut("equal queries", repeats.has_value());
   const auto find = [&](const Search& some) { return FindEach(*prepared_, some, pool); };
   return repeats ? repeats->Find(find) : find(search);
 }

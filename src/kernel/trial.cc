@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/choices.h"
 #include "kernel/scan/finder.h"
 
 namespace nearjoin::kernel {
@@ -22,7 +23,7 @@ bool FiltersPoorly(const PreparedShard& shard) {
 
 std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
   auto shard = std::make_unique<PreparedShard>(input, pool);
-  if (shard->preparation.trial && FiltersPoorly(*shard)) {
+  if (shard->preparation.trial && Pays("widening", FiltersPoorly(*shard))) {
     // Searches leave caches that go by berth, and wide codes have other berths, so nothing is kept.
     const Preparation wide = shard->preparation.Widened();
     shard.reset();

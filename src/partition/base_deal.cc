@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 #include "exchange/even_bytes.h"
 #include "plan/steps.h"
 
@@ -51,7 +52,7 @@ uint32_t EarlyChunks(const Plan& plan) {
   const uint64_t stripes = uint64_t{plan.layout().stripes()} * plan.layout().passes();
   uint64_t chunk_rows = 1;
   for (const RowRange& chunk : plan.chunks()) chunk_rows = std::max(chunk_rows, chunk.count());
-  const uint64_t telling = DivideUp(kEarlyRowsPerStripe * stripes, chunk_rows);
+  const uint64_t telling = DivideUp(SizeOf("early rows", 16, kEarlyRowsPerStripe) * stripes, chunk_rows);
   const uint64_t plenty = std::max(kPlentyOfChunks, 2 * telling);
   return std::max(std::min<uint64_t>(DivideUp(all, kChunksPerEarlyOne), plenty),
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/choices.h"
 #include "ivf/limits.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -18,8 +19,8 @@ inline bool IsSmallBatch(const Plan& plan) {
   constexpr uint64_t kFewestRowsPerNeighbour = 12;
   const uint64_t queries = ExpectedMatches(plan.queries());
   return IndexWithLists(plan) != nullptr && queries > 0 && queries <= kLargestSmallBatch &&
-         queries * NeighboursSought(plan.spec()) * kFewestRowsPerNeighbour <=
-             IndexWithLists(plan)->table().rows();
+         PaysInMethod("small batch", queries * NeighboursSought(plan.spec()) * kFewestRowsPerNeighbour <=
+                                         IndexWithLists(plan)->table().rows());
 }
 
 // A sampled query costs as much as a dozen others, so there are only as many as are sure to vouch for the

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/choices.h"
 #include "join/block.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
@@ -83,7 +84,8 @@ uint64_t RecordBytes(const MemoryBudget& budget, const Layout& layout) {
 
 void SetBlockRows(const JobShape& shape, uint64_t rows, Layout& layout) {
   layout.set_block_rows(rows);
-  layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / shape.neighbours()));
+  layout.set_span_rows(
+      std::min(rows + rows / 4, SizeOf("span", 24, kMaxSpanCandidates * 5 / 4 / shape.neighbours())));
 }
 
 // Blocks that just fit may be so many that their records do not. Larger ones then take less in all.
@@ -137,8 +139,9 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
     rows = std::min(
         rows, std::max<uint64_t>(layout.range_rows(),
                                  kUsualReadBytes / (fleet.workers() > 1 ? 4 : 1) / shape.query_bytes()));
-  layout.set_part_bytes(std::min(shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
-                                 std::bit_floor(working_bytes / (6 * layout.blocks_per_worker()))));
+  layout.set_part_bytes(
+      std::min(SizeOf("part", 16 << 10, shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes),
+               std::bit_floor(working_bytes / (6 * layout.blocks_per_worker()))));
   // At a large k, the scratch space of two searches would leave no room for their queries.
   const uint64_t search_bytes = SearchBytes(budget, /*queries=*/0, /*probes=*/0, /*sieves=*/false);
   if (4 * search_bytes > working_bytes) {

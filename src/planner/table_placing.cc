@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/choices.h"
 #include "ivf/sizing.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
@@ -97,7 +98,8 @@ struct Placer : MemoryBudget {
   double SmallSlotBytes(const Layout& layout) const {
     // Slots on their way to memory take the room that they will have there.
     const uint32_t at_once = std::max(layout.values_on_scratch() ? layout.loads_per_worker() : 0, 8U);
-    return std::min({kSlotBytesPerThread * fleet.threads(), kMaxSlotBytes, working_bytes / 4.0 / at_once});
+    return std::min({kSlotBytesPerThread * fleet.threads(), SizeOf("slot", 16 << 10, kMaxSlotBytes),
+                     working_bytes / 4.0 / at_once});
   }
 
   uint64_t ChunkRows(const Layout& layout, uint32_t workers) const {
@@ -162,7 +164,8 @@ struct Placer : MemoryBudget {
     if (shape.excluded_pairs == 0) return;
     const auto pairs = static_cast<double>(shape.excluded_pairs);
     const double pair_bytes = shape.pair_id_bytes + kPairBytes;
-    const double quick_tasks = std::min(pairs / kPairsWorthATask, 2.0 * workers * fleet.threads());
+    const double quick_tasks =
+        std::min(pairs / SizeOf("excluded pairs", 200, kPairsWorthATask), 2.0 * workers * fleet.threads());
     const double ranges = std::ceil(std::max(quick_tasks, pairs * pair_bytes / MostTaskBytes()));
     layout.set_exclusion_range_rows(std::ceil(pairs / ranges));
     const double address_bytes = shape.queries * (shape.pair_id_bytes + kAddressBytes);
@@ -345,8 +348,8 @@ struct Placer : MemoryBudget {
     layout.set_exclusions_on_scratch(overflow >= kExclusions && shape.excluded_pairs > 0);
     layout.set_base_on_scratch(overflow >= kBase && arrangement.exchanges_base);
     layout.set_queries_on_scratch(overflow >= kQueries);
-    layout.set_chunk_rows(ChunkRows(layout, workers));
-    layout.set_range_rows(RangeRows(layout, workers));
+    layout.set_chunk_rows(SizeOf("chunk", 100, ChunkRows(layout, workers)));
+    layout.set_range_rows(SizeOf("range", 32, RangeRows(layout, workers)));
     layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes * passes) : 0);
     // Keys have no sample by which to tell whether the first chunks are like the rest.
     layout.set_deals_early(arrangement.exchanges_base && !shape.lists_are_keys() && workers > 1);
@@ -386,12 +389,13 @@ struct Placer : MemoryBudget {
     };
     // Any block has queries enough for each of so few lists.
     const bool has_few_lists = shape.lists > 0 && shape.lists <= 128 && !shape.has_keys && workers == 1;
+    const bool has_many_queries =
+        shape.queries >= kFewestGroupedQueries && !has_few_lists &&
+        (shape.lists > 0 || shape.has_keys ||
+         (!tuning.no_prune() && static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs));
     const bool is_worth_grouping =
         shape.like.earlier != nullptr ||
-        (shape.queries >= kFewestGroupedQueries && !has_few_lists &&
-         (shape.lists > 0 || shape.has_keys ||
-          (!tuning.no_prune() &&
-           static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs)));
+        (shape.queries > 0 && shape.base_rows > 0 && PaysInPlan("grouped queries", has_many_queries));
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
     const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);

@@ -6,6 +6,8 @@
 #include <limits>
 #include <utility>
 
+#include "base/choices.h"
+
 namespace nearjoin::kernel {
 namespace {
 
@@ -119,9 +121,10 @@ void Collector::Settle(std::span<const uint32_t> queries) {
   // Stretches pay once the queries share rows, and each query has a few in a stretch. They reorder the rows.
   const Vectors& base = top_k_.shard().base;
   const size_t stretch_rows =
-      std::max(kStretchBytes / base.row_bytes(), 8 * base.rows() * queries.size() / (total + 1));
-  if (!top_k_.capped() && base.is_in_memory() && total >= 2 * size_t{base.rows()} &&
-      base.rows() >= 4 * stretch_rows) {
+      SizeOf("stretch", 32,
+             std::max(kStretchBytes / base.row_bytes(), 8 * base.rows() * queries.size() / (total + 1)));
+  if (!top_k_.capped() && base.is_in_memory() &&
+      Pays("stretches", total >= 2 * size_t{base.rows()} && base.rows() >= 4 * stretch_rows)) {
     ScoreByStretch(settling_, stretch_rows);
     top_k_.by_stretch += settling_.size();
   } else {

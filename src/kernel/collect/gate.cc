@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/choices.h"
+
 namespace nearjoin::kernel {
 namespace {
 
@@ -96,7 +98,7 @@ bool Gate::LeavesFew(uint32_t query) const {
   if (!closes_berths()) return false;
   uint64_t words[Ranks::kSampled / kPanelRows];
   shard_.ranks.of_sample.Mark(*condition_.test, RangesOf(query), 0, words);
-  return CountBits(words) * kRowsPerFew <= Ranks::kSampled;
+  return Pays("ranks first", CountBits(words) * kRowsPerFew <= Ranks::kSampled);
 }
 
 void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/choices.h"
 #include "base/error.h"
 #include "base/huge_pages.h"
 
@@ -13,7 +14,8 @@ namespace nearjoin::kernel {
 
 Filling FillingFor(uint32_t k, std::span<const double> floors) {
   constexpr uint32_t kLargeK = 200;
-  const bool sparse = k >= kLargeK && !floors.empty() && std::isfinite(std::ranges::min(floors));
+  const bool sparse =
+      Pays("sparse hits", k >= kLargeK) && !floors.empty() && std::isfinite(std::ranges::min(floors));
   return sparse ? Filling::kSparse : Filling::kDense;
 }
 

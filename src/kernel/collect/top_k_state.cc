@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/choices.h"
+
 namespace nearjoin::kernel {
 
 constexpr size_t kWatchedShare = 16;  // One query in so many.
@@ -52,7 +54,7 @@ uint64_t TopKState::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, bool c
 void TopKState::SetGuessing(bool guessing) {
   // Rounding errors point in no particular direction, so their sum has a standard deviation of about
   // bound / sqrt(2 * dims). The k-th best of many moves less than any one of them.
-  const float deviations = k() < 8 ? 5 : 3.5F;
+  const float deviations = !Pays("careful guesses", true) ? 0 : k() < 8 ? 5 : 3.5F;
   error_share_ = guessing ? std::min(1.0F, deviations / std::sqrt(2.0F * shard_.base.dims())) : 1;
   // The usual exclusion is of one row, the query itself.
   estimates_for_floor_ = search_.excluded && guessing ? k() + 1 : k();

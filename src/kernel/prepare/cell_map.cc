@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/choices.h"
 #include "base/error.h"
 #include "kernel/prepare/length_classes.h"
 #include "kernel/promise.h"
@@ -19,13 +20,16 @@ constexpr uint32_t kLeastSampleRows = 2048;
 constexpr uint32_t kRefinedChoices = 128;
 constexpr uint32_t kAssignGrain = 8192;
 
+uint32_t ShortestCutList() { return SizeOf("cut list", 32, kShortestCutList); }
+uint32_t LongList() { return std::max(ShortestCutList(), SizeOf("long list", 64, kLongList)); }
+
 size_t SampleRows(uint64_t leaves, bool refine) {
   return kLeastSampleRows + leaves * kSampleRowsPerLeaf * (refine ? 2 : 1);
 }
 
 // Appends a run of rows as the fewest cells of equal length.
 void AppendEvenly(const Cell& run, size_t stride, std::vector<Cell>& cells) {
-  const uint64_t parts = DivideUp(run.rows, MostCellRows(stride));
+  const uint64_t parts = DivideUp(run.rows, SizeOf("cell", 48, MostCellRows(stride)));
   for (uint64_t part = 0; part < parts; ++part) {
     const uint32_t begin = run.rows * part / parts;
     const uint32_t end = run.rows * (part + 1) / parts;
@@ -53,12 +57,12 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
       preparation.by_length ? ClassifyByLength(base, input.metric, pool) : Array<uint8_t>();
   std::vector<uint32_t> long_lists;
   for (uint32_t list = 0; list < lists(); ++list) {
-    if (RowsOf(list).size() > kShortestCutList) long_lists.push_back(list);
+    if (RowsOf(list).size() > ShortestCutList()) long_lists.push_back(list);
   }
   std::vector<std::vector<Cell>> cuts(long_lists.size());
   pool.ParallelFor(cuts.size(), [&](size_t i) {
     const uint32_t list = long_lists[i];
-    if (preparation.sieve && RowsOf(list).size() > kLongList)
+    if (preparation.sieve && RowsOf(list).size() > LongList())
       SortByPromise(input.metric, input.centroids.Slice(list, 1), base, RowsOf(list));
     cuts[i] = Cut(list, leaf_of_row, class_of_row, stride, pool);
   });
@@ -106,13 +110,13 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
   double long_squares = 0;
   for (uint32_t list = 0; list < lists(); ++list) {
     const double rows = RowsOf(list).size();
-    if (rows <= kLongList) continue;
+    if (rows <= LongList()) continue;
     long_rows += rows;
     long_squares += rows * rows;
   }
   if (long_rows * 2 <= base.rows()) return {};
 
-  const auto leaves = static_cast<uint32_t>(long_squares / long_rows / kLeafRows);
+  const auto leaves = static_cast<uint32_t>(long_squares / long_rows / std::min(LongList(), kLeafRows));
   const Sample sample = base.Draw(SampleRows(leaves, refine));
   tree_ = CentroidTree::Train(sample.matrix, leaves, input.metric != Metric::kL2,
                               /*seed=*/0, pool);
@@ -129,7 +133,7 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
 std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row,
                                const Array<uint8_t>& class_of_row, size_t stride, Pool& pool) {
   const std::span<uint32_t> rows = RowsOf(list);
-  const bool by_leaf = tree_ && rows.size() > kLongList;
+  const bool by_leaf = tree_ && rows.size() > LongList();
   std::vector<Cell> cells;
   Cell run{list, by_list_.offsets[list]};
   if (!by_leaf && class_of_row.size() == 0) {
@@ -152,7 +156,8 @@ std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row
     run.rows += by_key[key].size();
     if (key + 1 < ordinary) {
       const uint32_t rest = by_key.offsets[ordinary] - by_key.offsets[key + 1];
-      if (!by_leaf || (rest > 0 && std::min(run.rows, rest) < kShortestLeafCell)) continue;
+      if (!by_leaf || (rest > 0 && std::min(run.rows, rest) < SizeOf("leaf cell", 16, kShortestLeafCell)))
+        continue;
     }
     AppendEvenly(run, stride, cells);
     run = {list, run.first + run.rows, 0, by_leaf ? key + 1 : 0};

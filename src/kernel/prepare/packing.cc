@@ -8,6 +8,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/choices.h"
 #include "kernel/workers.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -33,7 +34,7 @@ class Packer {
         cell_map_(cell_map),
         space_(space),
         row_before_(input.row_before),
-        fewest_sharing_(input.ranks.empty() ? 2 : kFewestRankedCopies),
+        fewest_sharing_(input.ranks.empty() ? 2 : SizeOf("ranked copies", 2, kFewestRankedCopies)),
         out_(out),
         stride_(space.stride()),
         points_(most_rows * stride_),

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 #include "kernel/score.h"
 
 namespace nearjoin::kernel {
@@ -12,6 +13,8 @@ namespace {
 // Costs are counted in int8 pairs.
 double CostToRotate(uint32_t dims) { return 4.0 * dims; }
 double CostToFindBasis(uint32_t dims) { return 400.0 * dims * dims; }
+
+bool HasDimsToRotate(uint32_t dims) { return dims >= 16 && dims <= 1536; }
 
 // Even on well-behaved data, 8-bit codes leave about k * dims / 320 rows to be scored in vain.
 uint64_t SurelyWideRows(uint32_t dims, uint64_t k) {
@@ -82,23 +85,25 @@ Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_
   preparation.hits = LikelyHits(input, base);
   preparation.sieve = input.centroids.rows > 0;
   if (preparation.sieve) return preparation;
-  preparation.by_length =
-      input.metric != Metric::kCosine && input.expected_share >= 1 && queries_per_row >= 200;
-  preparation.wide = !input.force_staircase && rows <= SurelyWideRows(dims, preparation.hits);
+  preparation.by_length = input.metric != Metric::kCosine && input.expected_share >= 1 &&
+                          Pays("length classes", queries_per_row >= 200);
+  preparation.wide =
+      !input.force_staircase && Pays("wide codes", rows <= SurelyWideRows(dims, preparation.hits));
   if (preparation.wide) return preparation;
-  preparation.trial = rows <= kMostTrialRows && input.lists == 0 && queries_per_row >= 2000;
-  preparation.cluster = queries_per_row >= 1500;
+  preparation.trial = rows <= kMostTrialRows && input.lists == 0 && Pays("trial", queries_per_row >= 2000);
+  preparation.cluster = Pays("clustered cells", queries_per_row >= 1500);
   // It saves about 5% of a staircase, and costs as much as 10,000 queries.
-  preparation.refine = queries_per_row >= 500000 && input.expected_share >= 1;
+  preparation.refine = Pays("refined cells", queries_per_row >= 500000) && input.expected_share >= 1;
   // Probed lists tend to lie near their queries, where a prefix rules out little.
   const double far_queries = input.expected_share < 1 ? queries_per_row / 4 : queries_per_row;
   // One thread finds the basis while the others wait.
-  preparation.rotate = CanRotate(rows_per_query, dims) && far_queries >= 12 * CostToRotate(dims) &&
-                       far_queries * rows >= 10 * CostToFindBasis(dims) * threads;
+  preparation.rotate =
+      HasDimsToRotate(dims) &&
+      Pays("rotation", CanRotate(rows_per_query, dims) && far_queries >= 12 * CostToRotate(dims) &&
+                           far_queries * rows >= 10 * CostToFindBasis(dims) * threads);
   // A screen needs floors well above the bulk of the scores.
-  preparation.screen = input.prune && preparation.cluster &&
-                       (preparation.rotate || input.expected_share >= 1) &&
-                       rows_per_query >= 500.0 * preparation.hits;
+  preparation.screen = input.prune && (preparation.rotate || input.expected_share >= 1) &&
+                       Pays("screen", preparation.cluster && rows_per_query >= 500.0 * preparation.hits);
   if (input.force_staircase) {
     preparation.trial = false;
     preparation.screen = true;
@@ -111,7 +116,7 @@ uint64_t Preparation::MostWideRows(uint32_t dims, uint32_t k) {
 }
 
 bool Preparation::CanRotate(double rows_per_query, uint32_t dims) {
-  return dims >= 16 && dims <= 1536 && rows_per_query >= 16 * CostToRotate(dims);
+  return HasDimsToRotate(dims) && rows_per_query >= 16 * CostToRotate(dims);
 }
 
 }  // namespace nearjoin::kernel

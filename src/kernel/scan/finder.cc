@@ -7,6 +7,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/choices.h"
 #include "base/error.h"
 #include "base/ragged.h"
 #include "kernel/collect/collector.h"
@@ -65,7 +66,7 @@ bool MayGroup(const PreparedShard& shard, const Search& search) {
   return search.probes.offsets.empty() && !shard.space.prefixes().empty() &&
          !shard.cell_map.cells().empty() &&
          (shard.force_staircase ||
-          (search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= fewest_rows));
+          Pays("grouping", search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= fewest_rows));
 }
 
 class Finder {
@@ -98,6 +99,7 @@ class Finder {
     const std::vector<uint32_t> misled = top_k_.RestartMisled();
     for (const uint32_t query : misled) homes_[query] = kNoHome;
     if (!misled.empty()) {
+      NoteShortcut("wrong guesses");
       VisitRest(misled);
       Settle(misled);
     }
@@ -106,10 +108,26 @@ class Finder {
       room_.counts[query] = top_k_[query].kept;
       counts.crowded_at_one += top_k_[query].crowded_at_one.load(std::memory_order_relaxed) ? 1 : 0;
     }
+    NoteShortcuts(counts);
     return counts;
   }
 
  private:
+  void NoteShortcuts(const SearchCounts& counts) const {
+    if (cell_map_.cells().empty()) return;
+    NoteShortcut("pruning", shard_.prune && cell_map_.cells().size() > 1);
+    NoteShortcut("wide codes", shard_.space.wide());
+    NoteShortcut("clustered cells", cell_map_.tree().has_value());
+    NoteShortcut("rotation", shard_.space.rotates());
+    NoteShortcut("prefixes", shard_.space.prefixes().size() > 1);
+    NoteShortcut("sparse rows", shard_.supports.sparse());
+    NoteShortcut("values on scratch", !shard_.base.is_in_memory());
+    NoteShortcut("staircase", counts.by_staircase > 0);
+    NoteShortcut("stretches", counts.by_stretch > 0);
+    NoteShortcut("sieve", search_.margin.has_value());
+    NoteShortcut("spilling", probed_ && shard_.originals < shard_.base.rows());
+  }
+
   // Returns how many of the queries took the staircase.
   size_t VisitInGroups(std::span<const uint32_t> queries) {
     std::vector<uint32_t> members;
@@ -372,14 +390,15 @@ SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom 
   // With floors there are few candidates. One search tells little about how the next will prune, so only a
   // small shard takes a rest from grouping, and a short one.
   if (may_group && HasFloors(search)) {
-    const bool grouped = shard.base.rows() >= kFewestGroupedRows || shard.queries_not_to_group <= 0;
+    const bool grouped =
+        Pays("grouping", shard.base.rows() >= kFewestGroupedRows) || shard.queries_not_to_group <= 0;
     const SearchCounts work = Finder(shard, search, grouped, room, pool).Run();
     if (shard.base.rows() < kFewestGroupedRows && 4 * work.by_staircase < queries)
       shard.queries_not_to_group += static_cast<int64_t>(queries) * (grouped ? 3 : -1);
     return work;
   }
-  if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
-      queries < pool.width() * kFewestSliceQueries) {
+  if (!search.probes.offsets.empty() || !Pays("slices", shard.packed.codes.size() <= kMostCachedCodes &&
+                                                            queries >= pool.width() * kFewestSliceQueries)) {
     return Finder(shard, search, may_group, room, pool).Run();
   }
   // Reading codes from the cache again costs little. So each thread takes a few queries from start to end,
@@ -394,9 +413,11 @@ SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom 
     Pool this_thread;
     while (true) {
       const bool grouped = may_group && shard.queries_not_to_group <= 0;
-      const size_t length = length_for(grouped ? kMostGroupedSliceQueries : kMostSliceQueries);
+      const size_t length =
+          length_for(SizeOf("slice", 8, grouped ? kMostGroupedSliceQueries : kMostSliceQueries));
       const size_t first = next.fetch_add(length);
       if (first >= queries) return;
+      NoteShortcut("slices", first > 0);
       const Search slice = SliceOf(search, first, std::min(length, queries - first));
       const SearchCounts work =
           Finder(shard, slice, grouped && MayGroup(shard, slice), room.From(first), this_thread).Run();

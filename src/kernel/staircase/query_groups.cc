@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/choices.h"
 #include "base/ragged.h"
 #include "kernel/prepare/packing.h"
 #include "kernel/staircase/matrix_tile.h"
@@ -109,7 +110,7 @@ constexpr uint32_t kSampleQueriesPerGroup = 48;
 
 Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
   const Matrix points{queries.points.data(), queries.size(), static_cast<uint32_t>(queries.stride)};
-  const uint32_t wanted = DivideUp(members.size(), kGroupQueries);
+  const uint32_t wanted = DivideUp(members.size(), SizeOf("group", 8, kGroupQueries));
   const Sample sample = Vectors({&points, 1}).Draw(wanted * kSampleQueriesPerGroup);
   const CentroidTree tree = CentroidTree::Train(sample.matrix, wanted, /*normalize=*/false, /*seed=*/0, pool);
   std::vector<uint32_t> leaf_of_query(queries.size());

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/choices.h"
 #include "base/ragged.h"
 #include "kernel/workers.h"
 
@@ -58,6 +59,7 @@ std::vector<bool> Choose(const PreparedShard& shard, const std::vector<GroupCost
   if (shard.force_staircase || std::min(by_staircase, by_scanner) <= parted) {
     pays.assign(pays.size(), shard.force_staircase || by_staircase < by_scanner);
   }
+  for (auto&& of_group : pays) of_group = Pays("staircase", of_group);
   return pays;
 }
 
@@ -66,7 +68,7 @@ Ragged<uint32_t> CutIntoBatches(const QueryGroups& groups, std::vector<uint32_t>
   const auto berths_of = [&](uint32_t group) { return RoundUp(groups.groups[group].size, kPanelRows); };
   size_t total = 0;
   for (const uint32_t group : chosen) total += berths_of(group);
-  const size_t each = DivideUp(total, DivideUp(total, kBatchBerths));
+  const size_t each = DivideUp(total, DivideUp(total, SizeOf("batch of groups", kPanelRows, kBatchBerths)));
   Ragged<uint32_t> batches{.values = std::move(chosen)};
   size_t berths = 0;
   for (size_t i = 0; i < batches.values.size(); ++i) {
@@ -98,6 +100,7 @@ std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<uint32_t> hom
     if (pays[group]) chosen.push_back(group);
     if (!pays[group]) declined.insert(declined.end(), members.begin(), members.end());
   }
+  NoteShortcut("declined staircase", !declined.empty());
   if (meets_near_first) {
     for (const uint32_t query : declined) {
       staircase.top_k.ForgetRows(query);

@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(search_test ${sources})
+target_link_libraries(search_test PRIVATE nearjoin_sim GTest::gmock_main)
+target_precompile_headers(search_test REUSE_FROM test_headers)
+add_test(NAME search COMMAND search_test)

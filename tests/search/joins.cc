@@ -1,0 +1,194 @@
+#include "search/joins.h"
+
+#include <format>
+
+namespace nearjoin::search {
+namespace {
+
+using Rule = decltype(Join::rules)::value_type;
+
+struct Draft : Join {
+  Dice dice;
+  const Inputs& inputs;
+  const Rankings& rankings;
+
+  double AnyScore() {
+    for (;;) {
+      if (const auto& ranking = rankings[dice.Next() % rankings.size()]; !ranking.empty())
+        return DrawScore(dice, ranking);
+    }
+  }
+
+  void AddTerm(const std::string& term, Rule rule) {
+    spec.set_where(std::format("{}{}({})", spec.where(), spec.where().empty() ? "" : " AND ", term));
+    rules.push_back(std::move(rule));
+  }
+
+  void WhereOnColumns() {
+    const int width = dice.Pick({1, 30, 300});
+    switch (dice.Int(0, 3)) {
+      case 0:
+        return AddTerm(
+            std::format("base.tag BETWEEN query.tag - {0} AND query.tag + {0}", width),
+            [=](auto& query, auto& base, double) { return std::abs(base.tag - query.tag) <= width; });
+      case 1:
+        return AddTerm("base.tag > query.tag * 2",
+                       [](auto& query, auto& base, double) { return base.tag > query.tag * 2; });
+      case 2:
+        return AddTerm("NOT base.family < query.family OR base.key IS NULL",
+                       [](auto& query, auto& base, double) {
+                         return (base.family && query.family && *base.family >= *query.family) || !base.key;
+                       });
+      default:
+        return AddTerm("base.family != query.family", [](auto& query, auto& base, double) {
+          return base.family && query.family && *base.family != *query.family;
+        });
+    }
+  }
+
+  void CompareScore(const std::string& comparison) {
+    const std::optional<double> constant = dice.Chance(0.4) ? std::optional(AnyScore()) : std::nullopt;
+    AddTerm(std::format("score {} {}", comparison, constant ? std::format("{}", *constant) : "query.bound"),
+            [=](const Row& query, const Row&, double score) {
+              const std::optional<double> bound = constant ? constant : query.bound;
+              return bound && comparison.find(score < *bound   ? '<'
+                                              : score > *bound ? '>'
+                                                               : '=') != std::string::npos;
+            });
+  }
+
+  void BarBetterScores() {
+    CompareScore(IsDistance(spec) ? dice.Pick({">", ">=", "<>"}) : dice.Pick({"<", "<=", "<>"}));
+  }
+
+  void BarWorseScores() {
+    drops_worse_scores = true;
+    CompareScore(IsDistance(spec) ? dice.Pick({"<", "<=", "<=", "="}) : dice.Pick({">", ">=", ">=", "="}));
+  }
+
+  void Threshold() {
+    drops_worse_scores = true;
+    const double limit = AnyScore();
+    const bool is_distance = IsDistance(spec);
+    is_distance ? spec.set_max_distance(limit) : spec.set_min_score(limit);
+    rules.emplace_back(
+        [=](auto&, auto&, double score) { return is_distance ? score <= limit : score >= limit; });
+  }
+
+  void MatchOn() {
+    spec.add_match_on("key");
+    rules.emplace_back([](auto& query, auto& base, double) { return query.key && query.key == base.key; });
+  }
+
+  void DifferOn() {
+    spec.add_differ_on("family");
+    rules.emplace_back(
+        [](auto& query, auto& base, double) { return !query.family || query.family != base.family; });
+  }
+
+  void DistinctOn() { spec.add_distinct_on("family"); }
+
+  void ExcludeSelf() {
+    // The positions in two tables say nothing about each other.
+    if (spec.base().row_ids()) return void(options.erase("--exclude-self"));
+    spec.set_exclude_self(true);
+    rules.emplace_back([](auto& query, auto& base, double) { return query.id != base.id; });
+  }
+
+  // Most of the rows that some queries would get otherwise.
+  void Exclude() {
+    spec.set_exclude(std::format("/in/seen-{}.parquet", dice.Next()));
+    const bool are_strings = options.contains("string ids");
+    auto& pairs = exclusions.emplace(spec.exclude(), are_strings, are_strings).pairs;
+    const int deepest = dice.Pick({2, 10, 80});
+    for (const Row& query : inputs.queries) {
+      for (const auto [score, row] : rankings[query.tag] | std::views::take(dice.Int(0, deepest))) {
+        if (dice.Chance(0.8)) pairs.emplace_back(query.id, inputs.base[row].id);
+      }
+    }
+    if (dice.Chance(0.5)) dice.Shuffle(pairs);
+    rules.emplace_back([seen = std::set(pairs.begin(), pairs.end())](auto& query, auto& base, double) {
+      return !seen.contains({query.id, base.id});
+    });
+  }
+
+  void FilterBase() {
+    const int first = dice.Int(1, static_cast<int>(inputs.base.size()) * 2 / 3);
+    spec.mutable_base()->set_where(std::format("tag >= {} AND key IS NOT NULL", first));
+    rules.emplace_back([=](auto&, auto& base, double) { return base.tag >= first && base.key; });
+  }
+
+  void FilterQueries() {
+    spec.mutable_queries()->set_where("tag NOT BETWEEN 10 AND 25");
+    asks = [](const Row& query) { return query.tag < 10 || query.tag > 25; };
+  }
+
+  void Carry() {
+    spec.mutable_base()->add_columns("tag");
+    if (dice.Chance(0.5)) spec.mutable_queries()->add_columns("tag");
+  }
+
+  void KeepUnmatched() { spec.set_keep_unmatched(true); }
+  void SmallK() { spec.set_k(dice.Pick({1, 1, 2, 5, 10, 20})); }
+  void LargeK() { spec.set_k(dice.Pick({64, 210})); }
+
+  void Approximate() {
+    spec.set_approx(true);
+    if (dice.Chance(0.25)) {
+      options.emplace("--nprobe");
+      spec.set_nprobe(dice.Pick({1, 2, 5, 1000}));
+    } else {
+      options.emplace("--recall");
+      spec.set_recall(dice.Pick({0.5, 0.7, 0.8, 0.9}));
+    }
+  }
+};
+
+struct Option {
+  const char* name;  // Null if it is not counted.
+  double chance;
+  void (Draft::*add)();
+};
+
+constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK},
+                               {nullptr, 0.55, &Draft::Approximate},
+                               {"large k", 0.1, &Draft::LargeK},
+                               {"--where on columns", 0.25, &Draft::WhereOnColumns},
+                               {"--where on better scores", 0.2, &Draft::BarBetterScores},
+                               {"--where on worse scores", 0.12, &Draft::BarWorseScores},
+                               {"threshold", 0.2, &Draft::Threshold},
+                               {"--match-on", 0.15, &Draft::MatchOn},
+                               {"--differ-on", 0.2, &Draft::DifferOn},
+                               {"--distinct-on", 0.2, &Draft::DistinctOn},
+                               {"--exclude-self", 0.2, &Draft::ExcludeSelf},
+                               {"--exclude", 0.2, &Draft::Exclude},
+                               {"--base-where", 0.2, &Draft::FilterBase},
+                               {"--query-where", 0.2, &Draft::FilterQueries},
+                               {"--base-columns", 0.4, &Draft::Carry},
+                               {"--keep-unmatched", 0.3, &Draft::KeepUnmatched}};
+
+}  // namespace
+
+double DrawScore(Dice& dice, const std::vector<brute_force::Scored>& ranking) {
+  return ranking[static_cast<size_t>(dice.LogReal(1, 200) - 1) % ranking.size()].score;
+}
+
+std::vector<Join> DrawJoins(Dice& dice, const Inputs& inputs, const Rankings& rankings, size_t count) {
+  std::vector<Join> joins;
+  uint64_t seeds[std::size(kOptions)] = {};
+  while (joins.size() < count) {
+    const double redrawn_share = joins.empty() ? 1 : dice.Pick({0.2, 1.0, 1.0});
+    Draft draft{{inputs.spec, inputs.options}, dice, inputs, rankings};
+    for (uint64_t* seed = seeds; const auto& [name, chance, add] : kOptions) {
+      if (dice.Chance(redrawn_share)) *seed = dice.Next();
+      draft.dice = Dice(*seed++);
+      if (!draft.dice.Chance(chance)) continue;
+      if (name != nullptr) draft.options.emplace(name);
+      (draft.*add)();
+    }
+    joins.push_back(draft);
+  }
+  return joins;
+}
+
+}  // namespace nearjoin::search

@@ -1,0 +1,93 @@
+#include "search/pairs.h"
+
+#include <format>
+
+namespace nearjoin::search {
+namespace {
+
+constexpr std::string_view kOptions[] = {"COSINE",
+                                         "DOT",
+                                         "L2",
+                                         "HAMMING",
+                                         "BFLOAT16",
+                                         "FLOAT16",
+                                         "FLOAT32",
+                                         "INT8",
+                                         "float64",
+                                         "--use-dims",
+                                         "--invalid skip",
+                                         "string ids",
+                                         "--row-ids",
+                                         "large k",
+                                         "--where on columns",
+                                         "--where on better scores",
+                                         "--where on worse scores",
+                                         "threshold",
+                                         "--match-on",
+                                         "--differ-on",
+                                         "--distinct-on",
+                                         "--exclude-self",
+                                         "--exclude",
+                                         "--base-where",
+                                         "--query-where",
+                                         "--base-columns",
+                                         "--keep-unmatched",
+                                         "--recall",
+                                         "--nprobe"};
+
+enum Methods { kExact, kApprox, kBoth };
+
+struct Shortcut {
+  std::string_view name;
+  Methods methods = kBoth;
+  std::vector<std::string_view> never_with;  // The starts of options.
+};
+
+std::vector<Shortcut> Shortcuts() {
+  return {{"pruning"},
+          {"wide codes"},
+          {"clustered cells"},
+          {"rotation"},
+          {"prefixes"},
+          {"sparse rows"},
+          {"stretches"},
+          {"wrong guesses"},
+          {"values on scratch"},
+          {"products on scratch"},
+          {"passes"},
+          {"stripes of chunks"},
+          {"stripes of lists"},
+          {"kept stripes"},
+          {"staircase", kExact, {"--match-on"}},
+          {"declined staircase", kExact, {"--match-on"}},
+          {"slices", kExact, {"--match-on"}},
+          {"equal queries", kExact, {"--match-on", "--where"}},
+          {"sketches", kExact, {"--match-on"}},
+          {"second round", kApprox, {"--nprobe"}},
+          {"sieve", kApprox, {"--match-on", "--nprobe"}},
+          {"spilling", kApprox, {"--match-on", "--nprobe"}},
+          {"index", kBoth, {"--match-on", "--invalid"}},
+          {"stripes of runs", kBoth, {"--match-on", "--invalid"}},
+          {"codes", kBoth, {"--match-on", "--invalid", "--where", "--distinct-on"}}};
+}
+
+}  // namespace
+
+std::string NameOfPair(bool is_exact, std::string_view shortcut, std::string_view option) {
+  return std::format("{}: {} with {}", is_exact ? "EXACT" : "APPROX", shortcut, option);
+}
+
+Names AllowedPairs() {
+  Names pairs;
+  for (const auto& [name, methods, never_with] : Shortcuts()) {
+    for (const std::string_view option : kOptions) {
+      if (std::ranges::any_of(never_with, [&](auto start) { return option.starts_with(start); })) continue;
+      if (methods != kExact) pairs.insert(NameOfPair(false, name, option));
+      if (methods != kApprox && option != "--recall" && option != "--nprobe")
+        pairs.insert(NameOfPair(true, name, option));
+    }
+  }
+  return pairs;
+}
+
+}  // namespace nearjoin::search

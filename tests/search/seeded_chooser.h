@@ -1,0 +1,49 @@
+// While it lives, seeds make the process's choices of speed.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/choices.h"
+#include "search/inputs.h"
+
+namespace nearjoin::search {
+
+class SeededChooser final : public Chooser {
+ public:
+  // Jobs with one `method_seed` must give the same rows.
+  SeededChooser(uint64_t method_seed, uint64_t plan_seed)
+      : method_seed_(method_seed), plan_seed_(plan_seed), dice_(plan_seed) {
+    installed = this;
+  }
+  SeededChooser(const SeededChooser&) = delete;
+  ~SeededChooser() override { installed = nullptr; }
+
+  bool Choose(std::string_view name, Scope scope, bool usual) override {
+    Dice own(Hash(name, scope == kMethod ? method_seed_ : plan_seed_));
+    if (own.Chance(0.1)) return usual;
+    // Wide codes rule out most of the kernel's other shortcuts.
+    const double chance = name == "wide codes" ? 0.15 : name == "widening" ? 0.2 : 0.75;
+    return (scope == kCall && own.Chance(0.4) ? dice_ : own).Chance(chance);
+  }
+
+  uint64_t Size(std::string_view name, uint64_t least, uint64_t usual) override {
+    Dice own(Hash(name, plan_seed_));
+    return own.Chance(0.3) ? usual : std::min(usual, static_cast<uint64_t>(least * own.LogReal(1, 8)));
+  }
+
+  void Note(std::string_view shortcut) override {
+    if (!taken_.contains(shortcut)) taken_.emplace(shortcut);
+  }
+
+  // Those since the last call.
+  Names TakeShortcuts() { return std::exchange(taken_, {}); }
+
+ private:
+  uint64_t method_seed_;
+  uint64_t plan_seed_;
+  Dice dice_;
+  Names taken_;
+};
+
+}  // namespace nearjoin::search

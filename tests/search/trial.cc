@@ -1,0 +1,104 @@
+#include "search/trial.h"
+
+#include <absl/strings/str_join.h>
+
+#include "kernel/target.h"
+#include "search/cluster.h"
+#include "search/pairs.h"
+#include "search/seeded_chooser.h"
+
+namespace nearjoin::search {
+namespace {
+
+constexpr size_t kJoins = 5;
+constexpr int kClusters = 2;
+
+class Trial {
+ public:
+  explicit Trial(uint64_t seed)
+      : seed_(seed), dice_(seed), inputs_(DrawInputs(dice_)), rankings_(RankAll(inputs_)) {
+    for (Row& query : inputs_.queries) {
+      if (!rankings_[query.tag].empty() && dice_.Chance(0.95))
+        query.bound = DrawScore(dice_, rankings_[query.tag]);
+    }
+    queries_ = Encode(dice_, inputs_, inputs_.queries);
+    bases_ = {Encode(dice_, inputs_, inputs_.base)};
+    inputs_.spec.set_lists(dice_.Pick({4, 12, 12, 30, 30, 100, 300}));
+    inputs_.spec.set_seed(dice_.Next());
+    inputs_.spec.mutable_tuning()->set_branches(dice_.Chance(0.25) ? 3 : 0);
+    if (dice_.Chance(0.45)) DrawIndex();
+    joins_ = DrawJoins(dice_, inputs_, rankings_, kJoins);
+  }
+
+  Verdict Run() {
+    for (int number = 0; number < kClusters; ++number) {
+      const std::string target = dice_.Pick(SupportedTargets());
+      ForceTarget(target);
+      SeededChooser chooser(seed_, dice_.Next());
+      Cluster cluster(dice_.Next());
+      try {
+        RunOn(cluster, chooser);
+      } catch (const std::exception& error) {
+        return {std::format("{}\n  in cluster {} with {}, by {}\n  {}", error.what(), number, target,
+                            absl::StrJoin(chooser.TakeShortcuts(), ", "), cluster.Describe())};
+      }
+    }
+    return {.pairs = {pairs_.begin(), pairs_.end()}};
+  }
+
+ private:
+  void DrawIndex() {
+    index_ = inputs_.spec;
+    index_->set_kind(JobSpec::INDEX);
+    index_->clear_queries();
+    index_->set_out("/index");
+    for (const char* column : {"tag", "key", "family"}) index_->mutable_base()->add_columns(column);
+    index_->set_deletion_vectors(dice_.Chance(0.5));
+    index_->mutable_tuning()->set_stripes(dice_.Pick({1, 4, 12}));
+    inputs_.spec.set_index(index_->out());
+    for (int nights = dice_.Pick({0, 0, 1, 2}); nights > 0; --nights) {
+      Files earlier = Encode(dice_, inputs_, DrawEarlierBase(dice_, inputs_.base));
+      // Or else every file has changed.
+      if (dice_.Chance(0.4)) {
+        earlier.resize(1);
+        earlier.insert(earlier.end(), bases_.front().begin() + 1, bases_.front().end());
+      }
+      bases_.push_front(std::move(earlier));
+    }
+  }
+
+  void RunOn(Cluster& cluster, SeededChooser& chooser) {
+    cluster.Write(inputs_.spec.queries().url(), queries_);
+    for (const Files& base : bases_) {
+      cluster.Write(inputs_.spec.base().url(), base);
+      if (index_) cluster.Commit(*index_);
+    }
+    for (size_t number = 0; const Join& join : joins_) {
+      const Result result = cluster.Run(join);
+      Judge(inputs_, rankings_, join, result);
+      if (number == first_results_.size()) first_results_.push_back(result);
+      RequireSame(result, first_results_[number++]);
+      for (const std::string& shortcut : chooser.TakeShortcuts()) {
+        for (const std::string& option : join.options)
+          pairs_.insert(NameOfPair(result.report.method() == "exact", shortcut, option));
+      }
+    }
+  }
+
+  uint64_t seed_;
+  Dice dice_;
+  Inputs inputs_;
+  Rankings rankings_;
+  Files queries_;
+  std::deque<Files> bases_;  // Night by night. The joins read the last.
+  std::optional<JobSpec> index_;
+  std::vector<Join> joins_;
+  std::vector<Result> first_results_;
+  Names pairs_;
+};
+
+}  // namespace
+
+Verdict TrySeed(uint64_t seed) { return Trial(seed).Run(); }
+
+}  // namespace nearjoin::search
