@@ -103,7 +103,7 @@ double SampledRows(const Lists& lists) {
 }
 
 double MeanOf(std::span<const double> values) {
-  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+  return std::accumulate(values.begin(), values.end(), 0.0) / std::max<double>(values.size(), 1);
 }
 
 // Both rounds of a rule, tried on a sample. Queries may probe most lists, so they go a few at a time.
@@ -348,6 +348,7 @@ Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const Pr
   const Router router(lists, metric, rule.spread_weight());
   Trial trial(router, sample, rule, pool);
   std::vector<double>& recalls = trial.recalls;
+  recalls.insert(recalls.end(), truth.exact_queries, 1);
   Quality quality{.queries = recalls.size(),
                   .mean_probes = MeanOf(trial.first_probes) + MeanOf(trial.further_probes),
                   .share = trial.share};

@@ -20,6 +20,7 @@ struct Truth {
   Ragged<Guess> guesses;        // If the lists are to be sieved.
   std::vector<double> floors;   // As Router::ProbeFurther takes them.
   double sought_share = 0;      // k over the base's rows.
+  size_t exact_queries = 0;     // Further ones that have a match, and meet every row under any rule.
 
   size_t CountMatched() const;
 };

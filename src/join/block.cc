@@ -11,7 +11,6 @@
 #include "join/exclusions.h"
 #include "join/itinerary.h"
 #include "join/score_bounds.h"
-#include "partition/large_keys.h"
 #include "plan/heritage.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -122,8 +121,7 @@ std::vector<uint32_t> ThoseThatGoFurther(const Plan& plan, const Findings& findi
   std::vector<uint32_t> queries = CountUpTo(block.queries.size());
   if (!first) return queries;
   const auto floors = block.bearings.first_floors();
-  std::vector<uint32_t> doubtful = findings.router->Doubtful(*first, floors, findings.probing->rule());
-  if (!MayRunShort(plan)) return doubtful;
+  const std::vector<uint32_t> doubtful = findings.router->Doubtful(*first, floors, findings.probing->rule());
   const std::vector<bool> may_probe = WhichQueriesProbe(plan, block.queries);
   std::erase_if(queries, [&](uint32_t query) {
     return !IsShort(may_probe[query], floors[query]) && !std::ranges::binary_search(doubtful, query);
@@ -139,9 +137,11 @@ std::vector<uint32_t> ThoseThatLeaveHome(const Plan& plan, const Findings& findi
     return std::ranges::all_of(findings.base_deal->PartsOf(list),
                                [&](uint32_t stripe) { return home.Has(stripe / plan.layout().stripes()); });
   };
-  if (first)
-    std::erase_if(queries,
-                  [&](uint32_t query) { return std::ranges::all_of(first->lists[query], is_at_home); });
+  if (!first) return queries;
+  const std::vector<bool> may_probe = WhichQueriesProbe(plan, block.queries);
+  std::erase_if(queries, [&](uint32_t query) {
+    return may_probe[query] && std::ranges::all_of(first->lists[query], is_at_home);
+  });
   return queries;
 }
 

@@ -69,7 +69,7 @@ class Parties {
   std::vector<Party> parties_;
 };
 
-enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kFurther };
+enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kUnprobed, kFurther };
 
 void AddProbe(Party& party, uint32_t query, uint32_t list) {
   if (party.queries.empty() || party.queries.back() != query) {
@@ -234,7 +234,6 @@ class Probed final : public Itinerary {
         pass_(journey.step.pass()),
         findings_(journey.findings),
         partition_(std::move(journey.partition)),
-        may_run_short_(MayRunShort(journey.plan)),
         queries_(std::move(journey.queries)),
         may_probe_(WhichQueriesProbe(journey.plan, queries_)),
         bearings_(std::move(journey.bearings)) {
@@ -247,15 +246,17 @@ class Probed final : public Itinerary {
     if (journey.step.kind() == Step::SCORE) {
       stages_ =
           partition_->deal() != nullptr ? std::vector{kFirstAtHome, kFirstElsewhere} : std::vector{kFirst};
+      stages_.push_back(kUnprobed);
     }
     const bool has_all_answers = journey.step.kind() == Step::PROBE_FURTHER || layout_.passes() == 1;
-    if (has_all_answers && (may_run_short_ || ivf::MayProbeFurther(findings_.probing->rule())))
+    if (has_all_answers && (MayRunShort(plan_) || ivf::MayProbeFurther(findings_.probing->rule())))
       stages_.push_back(kFurther);
   }
 
   uint32_t rounds() const override { return stages_.size(); }
 
   Round RoundAt(uint32_t round, const Floors& floors, Pool& pool) const override {
+    if (stages_[round] == kUnprobed) return RoundOfUnprobed();
     return stages_[round] == kFurther ? RestOfRound(0, floors, pool) : Route(first_.lists, stages_[round]);
   }
 
@@ -266,7 +267,7 @@ class Probed final : public Itinerary {
     const Ragged<uint32_t> further =
         known ? *std::move(known) : FurtherLists(plan_, findings_, queries_, first_, merits, rest, pool);
     Party short_ones;
-    for (uint32_t query = rest; may_run_short_ && query < further.size(); ++query) {
+    for (uint32_t query = rest; query < further.size(); ++query) {
       if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
     }
     Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
@@ -279,6 +280,14 @@ class Probed final : public Itinerary {
   size_t TakenOf(size_t /*all*/) const override { return queries_.size(); }
 
  private:
+  Round RoundOfUnprobed() const {
+    Party party;
+    for (uint32_t query = 0; query < queries_.size(); ++query) {
+      if (!may_probe_[query]) party.queries.push_back(query);
+    }
+    return WithEverywhere({}, layout_, pass_, std::move(party));
+  }
+
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
     return VisitLists(layout_, pass_, partition_->deal(), probes, may_probe_, stage,
                       findings_.spiller != nullptr);
@@ -289,9 +298,7 @@ class Probed final : public Itinerary {
   uint32_t pass_;
   Findings findings_;
   std::shared_ptr<const Partition> partition_;
-  bool may_run_short_;
   Rows queries_;
-  // False for a query with a small --match-on key. It takes part only in the last round, as a short query.
   std::vector<bool> may_probe_;
   Bearings bearings_;
   ivf::FirstRound first_;
@@ -357,6 +364,17 @@ std::vector<uint32_t> Party::Members(size_t all) const {
   return members;
 }
 
+std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries) {
+  std::vector<bool> probes = WhichHaveLargeKeys(plan, queries);
+  if (probes.empty()) return probes;
+  const Matrix vectors = queries.vectors();
+  const Metric metric = MetricOf(plan.spec());
+  for (size_t query = 0; query < probes.size(); ++query) {
+    if (ivf::HasNoDirection(vectors.Slice(query, 1), metric)) probes[query] = false;
+  }
+  return probes;
+}
+
 bool MayRunShort(const Plan& plan) { return RulesOutRows(plan) || plan.approx().index().has_drifted(); }
 
 Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
@@ -365,11 +383,9 @@ Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const 
   constexpr double kUnbeatable = std::numeric_limits<double>::infinity();
   std::vector<double> floors(first_floors.begin(), first_floors.end());
   std::fill_n(floors.begin(), from, kUnbeatable);
-  if (MayRunShort(plan)) {
-    const std::vector<bool> may_probe = WhichQueriesProbe(plan, queries);
-    for (size_t query = 0; query < floors.size(); ++query) {
-      if (IsShort(may_probe[query], floors[query])) floors[query] = kUnbeatable;
-    }
+  const std::vector<bool> may_probe = WhichQueriesProbe(plan, queries);
+  for (size_t query = 0; query < floors.size(); ++query) {
+    if (!may_probe[query] || IsShort(may_probe[query], floors[query])) floors[query] = kUnbeatable;
   }
   return findings.router->ProbeFurther(queries.vectors(), first, floors, findings.probing->rule(), pool,
                                        MostProbes(plan));

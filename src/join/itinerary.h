@@ -69,14 +69,17 @@ struct Journey {
   Bearings bearings;
 };
 
+// In a plan for APPROX. A query with a small --match-on key, or with no direction, meets every row instead.
+std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries);
+
 // Whether the job's options, or an index's old counts, may leave a query with fewer than k allowed rows in
-// the lists that APPROX probes first.
+// the lists of --nprobe. It then needs a last round, which a calibrated rule always has.
 bool MayRunShort(const Plan& plan);
 
-// In such a job, a query is short if it has fewer than k rows once they have answered. Its allowed rows could
-// be anywhere, so it meets every row.
+// A query is short if it has fewer than k rows once its first lists have answered. Its allowed rows could be
+// anywhere, so it meets every row in the last round.
 inline bool IsShort(bool has_probed, double first_floor) {
-  return !has_probed || first_floor == -std::numeric_limits<double>::infinity();
+  return has_probed && first_floor == -std::numeric_limits<double>::infinity();
 }
 
 // The lists of APPROX's last round. A short query has none, nor has any before `from`. They end where there

@@ -163,21 +163,24 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
   const Metric metric = MetricOf(spec);
   std::vector<uint32_t> seen;
   std::vector<uint32_t> held_out;
+  size_t exact_queries = 0;
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
-    // A query that may have no row, or that has no direction, teaches nothing.
-    if ((OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() &&
-         std::isinf(ValuesOf<double>(*answers, kFloor)[query])) ||
-        ivf::HasNoDirection(Rows{answers}.vectors().Slice(query, 1), metric)) {
-      continue;
+    const bool has_match = !OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty();
+    const bool is_held_out = IsHeldOut(plan, KeysOf(*answers)[query]);
+    // A query that has no direction, or that may have no row, says nothing about probing.
+    if (ivf::HasNoDirection(Rows{answers}.vectors().Slice(query, 1), metric)) {
+      exact_queries += has_match && is_held_out ? 1 : 0;
+    } else if (has_match || std::isfinite(ValuesOf<double>(*answers, kFloor)[query])) {
+      (is_held_out ? held_out : seen).push_back(query);
     }
-    (IsHeldOut(plan, KeysOf(*answers)[query]) ? held_out : seen).push_back(query);
   }
 
   const Lists& lists = stored.lists();
   ProbeRule rule;
   rule.set_sampled_rows(RowsToMeet(spec, stored));
   recall = FullRecall();
-  const Answered measuring(plan, answers, held_out);
+  Answered measuring(plan, answers, held_out);
+  measuring.truth.exact_queries = exact_queries;
   if (spec.nprobe() > 0) {
     rule.set_nprobe(spec.nprobe());
   } else {
@@ -186,8 +189,9 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
     if (calibrating.truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return {};
     rule = ivf::Calibrate(lists, metric, calibrating.truth, spec.recall(), rule, pool);
   }
-  const ivf::Quality quality =
-      held_out.empty() ? ivf::Quality() : ivf::Evaluate(lists, metric, measuring.truth, rule, pool);
+  const ivf::Quality quality = held_out.size() + exact_queries == 0
+                                   ? ivf::Quality()
+                                   : ivf::Evaluate(lists, metric, measuring.truth, rule, pool);
   if (spec.nprobe() == 0 && (!PaysInMethod("probing", quality.share <= kLargestShare) ||
                              ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))) {
     return {};

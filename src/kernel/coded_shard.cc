@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/choices.h"
-#include "base/count_up.h"
 #include "base/error.h"
 #include "base/ragged.h"
 #include "kernel/coded/code_scanner.h"
@@ -48,7 +47,14 @@ class CodedShard::Finder {
 
   Hits Find() {
     NoteShortcut("codes");
-    Hits hits{.offsets = {0}, .pairs = Seek(CountUpTo(shortlists_.size()))};
+    std::vector<uint32_t> zeros;
+    std::vector<uint32_t> others;
+    const bool zeros_tie =
+        shard_.metric_ != Metric::kL2 && search_.probes.offsets.empty() && !shard_.cells_.empty();
+    for (uint32_t query = 0; query < shortlists_.size(); ++query)
+      (zeros_tie && Query(query).IsZero() ? zeros : others).push_back(query);
+    Hits hits{.offsets = {0}, .pairs = Seek(std::move(others))};
+    if (!zeros.empty()) hits.pairs += TieAllRows(zeros);
     std::vector<uint32_t> misled;
     for (uint32_t query = 0; query < shortlists_.size(); ++query) {
       if (shortlists_[query].StopGuessing()) misled.push_back(query);
@@ -70,7 +76,13 @@ class CodedShard::Finder {
 
   Matrix Query(uint32_t query) const { return search_.queries.Slice(query, 1); }
 
-  // Returns the number of pairs that it covers.
+  // This and the next return the number of pairs that they cover.
+  uint64_t TieAllRows(std::span<const uint32_t> queries) {
+    const uint32_t rows = shard_.cells_.back().first_row + shard_.cells_.back().rows;
+    pool_.ParallelFor(queries.size(), [&](size_t i) { shortlists_[queries[i]].AddZeros(rows); });
+    return queries.size() * rows;
+  }
+
   uint64_t Seek(std::vector<uint32_t> queries) {
     const uint64_t covered = Scan(queries);
     // The merits of the likeliest rule out many other suspects.

@@ -115,13 +115,13 @@ bool IsLargeKey(const ApproxPlan& approx, std::string_view key) {
   return std::ranges::binary_search(approx.large_keys(), Hash(key));
 }
 
-std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries) {
-  std::vector<bool> probes(queries.size(), true);
-  if (plan.spec().match_on().empty()) return probes;
+std::vector<bool> WhichHaveLargeKeys(const Plan& plan, const Rows& queries) {
+  std::vector<bool> are_large(queries.size(), true);
+  if (plan.spec().match_on().empty()) return are_large;
   const MatchKeys keys(*queries.batch, Columns::OfQueries(plan.spec()).match_keys);
-  for (size_t query = 0; query < probes.size(); ++query)
-    probes[query] = IsLargeKey(plan.approx(), keys[query]);
-  return probes;
+  for (size_t query = 0; query < are_large.size(); ++query)
+    are_large[query] = IsLargeKey(plan.approx(), keys[query]);
+  return are_large;
 }
 
 }  // namespace nearjoin

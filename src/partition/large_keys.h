@@ -23,7 +23,7 @@ LargeKeys FindLargeKeys(Store& store, const Plan& plan, uint64_t fewest_rows, Po
 
 bool IsLargeKey(const ApproxPlan& approx, std::string_view key);
 
-// Whether each query probes lists, in a plan for APPROX. Without --match-on, all do.
-std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries);
+// By query, in a plan for APPROX. Without --match-on, all have.
+std::vector<bool> WhichHaveLargeKeys(const Plan& plan, const Rows& queries);
 
 }  // namespace nearjoin

@@ -50,11 +50,11 @@ Product WithCounts(const Batch& listed) {
   return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
 }
 
-Batch ThoseThatProbe(const Plan& plan, const Batch& queries) {
-  const std::vector<bool> probes = WhichQueriesProbe(plan, {queries});
+Batch ThoseWithLargeKeys(const Plan& plan, const Batch& queries) {
+  const std::vector<bool> are_large = WhichHaveLargeKeys(plan, {queries});
   std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < probes.size(); ++row) {
-    if (probes[row]) rows.push_back(row);
+  for (uint32_t row = 0; row < are_large.size(); ++row) {
+    if (are_large[row]) rows.push_back(row);
   }
   return Take(queries, ToArray(std::move(rows)));
 }
@@ -232,7 +232,7 @@ Yield Work::ReadQueries(const Step& step, uint32_t range, bool is_at_risk) const
             if (!plan_.exclusion_ranges().empty())
               product.emplace(Selection::ADDRESSES, AddressesOf({product.at(Selection::ROWS).rows()}));
             if (plan_.has_approx())
-              product.emplace(Selection::SAMPLE, ThoseThatProbe(plan_, SampleOf(plan_, queries)));
+              product.emplace(Selection::SAMPLE, ThoseWithLargeKeys(plan_, SampleOf(plan_, queries)));
             if (!plan_.heritage().answered().empty()) {
               KeyedRows& rows = product.at(Selection::ROWS);
               rows = KeyedRows(ThoseAnswered(plan_, rows.rows(), wants_answered));

@@ -89,7 +89,7 @@ void DrawReading(Dice& dice, uint32_t dims, Inputs& inputs) {
   const auto draw = [&](const char* option, double chance) {
     return dice.Chance(chance) && inputs.options.emplace(option).second;
   };
-  const auto metric = dims % 8 == 0 && dice.Chance(0.25)
+  const auto metric = dims % 8 == 0 && dice.Chance(0.18)
                           ? JobSpec::HAMMING
                           : dice.Pick({JobSpec::COSINE, JobSpec::DOT, JobSpec::L2});
   inputs.spec.set_metric(metric);
@@ -97,7 +97,7 @@ void DrawReading(Dice& dice, uint32_t dims, Inputs& inputs) {
   TableSpec table;
   if (metric == JobSpec::HAMMING) {
     table.set_vector_type(TableSpec::BITS);
-  } else if (dice.Chance(0.6)) {
+  } else if (dice.Chance(0.67)) {
     table.set_vector_type(
         dice.Pick({TableSpec::BFLOAT16, TableSpec::FLOAT16, TableSpec::FLOAT32, TableSpec::INT8}));
     inputs.options.insert(TableSpec::VectorType_Name(table.vector_type()));

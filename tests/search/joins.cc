@@ -152,7 +152,7 @@ struct Option {
 
 constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK},
                                {nullptr, 0.55, &Draft::Approximate},
-                               {"large k", 0.1, &Draft::LargeK},
+                               {"large k", 0.15, &Draft::LargeK},
                                {"--where on columns", 0.25, &Draft::WhereOnColumns},
                                {"--where on better scores", 0.2, &Draft::BarBetterScores},
                                {"--where on worse scores", 0.12, &Draft::BarWorseScores},

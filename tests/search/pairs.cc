@@ -49,7 +49,7 @@ std::vector<Shortcut> Shortcuts() {
           {"clustered cells"},
           {"rotation"},
           {"prefixes"},
-          {"sparse rows"},
+          {"sparse rows", kBoth, {"L2", "HAMMING"}},
           {"stretches"},
           {"wrong guesses"},
           {"values on scratch"},

@@ -15,7 +15,7 @@
 namespace nearjoin::search {
 namespace {
 
-constexpr uint64_t kUsualSeeds = 400;
+constexpr uint64_t kUsualSeeds = 450;
 
 uint64_t Setting(const char* name, uint64_t usual) {
   const char* value = std::getenv(name);

@@ -12,8 +12,8 @@ namespace nearjoin::search {
 class SeededChooser final : public Chooser {
  public:
   // Jobs with one `method_seed` must give the same rows.
-  SeededChooser(uint64_t method_seed, uint64_t plan_seed)
-      : method_seed_(method_seed), plan_seed_(plan_seed), dice_(plan_seed) {
+  SeededChooser(uint64_t method_seed, uint64_t plan_seed, size_t dims)
+      : method_seed_(method_seed), plan_seed_(plan_seed), dims_(dims), dice_(plan_seed) {
     installed = this;
   }
   SeededChooser(const SeededChooser&) = delete;
@@ -22,14 +22,18 @@ class SeededChooser final : public Chooser {
   bool Choose(std::string_view name, Scope scope, bool usual) override {
     Dice own(Hash(name, scope == kMethod ? method_seed_ : plan_seed_));
     if (own.Chance(0.1)) return usual;
-    // Wide codes rule out most of the kernel's other shortcuts.
-    const double chance = name == "wide codes" ? 0.15 : name == "widening" ? 0.2 : 0.75;
+    // Wide codes rule out most of the kernel's other shortcuts, and long vectors are slow to rotate.
+    const bool is_rare = name == "wide codes" || name == "widening" || (name == "rotation" && dims_ > 100);
+    const double chance = is_rare ? 0.15 : name == "sieve" || name == "probing" ? 0.95 : 0.75;
     return (scope == kCall && own.Chance(0.4) ? dice_ : own).Chance(chance);
   }
 
   uint64_t Size(std::string_view name, uint64_t least, uint64_t usual) override {
     Dice own(Hash(name, plan_seed_));
-    return own.Chance(0.3) ? usual : std::min(usual, static_cast<uint64_t>(least * own.LogReal(1, 8)));
+    const auto size = static_cast<uint64_t>(least * own.LogReal(1, 8));
+    // The planner would read such small tables a few rows at a time, and otherwise for each fleet.
+    if (name == "chunk" || name == "range") return size;
+    return own.Chance(0.3) ? usual : std::min(usual, size);
   }
 
   void Note(std::string_view shortcut) override {
@@ -42,6 +46,7 @@ class SeededChooser final : public Chooser {
  private:
   uint64_t method_seed_;
   uint64_t plan_seed_;
+  size_t dims_;
   Dice dice_;
   Names taken_;
 };

@@ -26,7 +26,7 @@ class Trial {
     inputs_.spec.set_lists(dice_.Pick({4, 12, 12, 30, 30, 100, 300}));
     inputs_.spec.set_seed(dice_.Next());
     inputs_.spec.mutable_tuning()->set_branches(dice_.Chance(0.25) ? 3 : 0);
-    if (dice_.Chance(0.45)) DrawIndex();
+    if (dice_.Chance(0.5)) DrawIndex();
     joins_ = DrawJoins(dice_, inputs_, rankings_, kJoins);
   }
 
@@ -34,7 +34,7 @@ class Trial {
     for (int number = 0; number < kClusters; ++number) {
       const std::string target = dice_.Pick(SupportedTargets());
       ForceTarget(target);
-      SeededChooser chooser(seed_, dice_.Next());
+      SeededChooser chooser(seed_, dice_.Next(), inputs_.base.front().vector.size());
       Cluster cluster(dice_.Next());
       try {
         RunOn(cluster, chooser);
@@ -54,7 +54,7 @@ class Trial {
     index_->set_out("/index");
     for (const char* column : {"tag", "key", "family"}) index_->mutable_base()->add_columns(column);
     index_->set_deletion_vectors(dice_.Chance(0.5));
-    index_->mutable_tuning()->set_stripes(dice_.Pick({1, 4, 12}));
+    index_->mutable_tuning()->set_stripes(dice_.Pick({1, 6, 24}));
     inputs_.spec.set_index(index_->out());
     for (int nights = dice_.Pick({0, 0, 1, 2}); nights > 0; --nights) {
       Files earlier = Encode(dice_, inputs_, DrawEarlierBase(dice_, inputs_.base));

@@ -108,6 +108,17 @@ std::vector<uint32_t> Shortlist::TakeSuspects(size_t most) {
 
 void Shortlist::Add(Scored row) {
   const std::scoped_lock lock(mutex_);
+  Keep(row);
+}
+
+void Shortlist::AddZeros(uint32_t rows) {
+  const std::scoped_lock lock(mutex_);
+  for (uint32_t row = 0; row < rows && least_merit_ <= 0; ++row) {
+    if (!search_.excluded || !search_.excluded(query_, row)) Keep({row, 0});
+  }
+}
+
+void Shortlist::Keep(Scored row) {
   if (row.merit >= least_merit_ && KeepFirst(best_, search_.k, row, Order()))
     RaiseFloorToMerit(best_.front().merit);
 }

@@ -46,6 +46,8 @@ class Shortlist {
   bool StopGuessing();
 
   void Add(Scored row);
+  // Adds the allowed ones of so many first rows, with a merit of 0.
+  void AddZeros(uint32_t rows);
   // Once no other thread has it.
   const std::vector<Scored>& SortedBest();
 
@@ -60,6 +62,7 @@ class Shortlist {
   float TrueFloor() const;
   void RaiseFloorToMerit(double merit);
   void Prune();
+  void Keep(Scored row);
 
   const Search& search_;
   const uint32_t query_;

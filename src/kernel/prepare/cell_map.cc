@@ -21,7 +21,7 @@ constexpr uint32_t kRefinedChoices = 128;
 constexpr uint32_t kAssignGrain = 8192;
 
 uint32_t ShortestCutList() { return SizeOf("cut list", 32, kShortestCutList); }
-uint32_t LongList() { return std::max(ShortestCutList(), SizeOf("long list", 64, kLongList)); }
+uint32_t LongList() { return std::max(ShortestCutList(), SizeOf("long list", 32, kLongList)); }
 
 size_t SampleRows(uint64_t leaves, bool refine) {
   return kLeastSampleRows + leaves * kSampleRowsPerLeaf * (refine ? 2 : 1);

@@ -37,6 +37,26 @@ def test_meets_the_recall_overall_and_in_hot_clusters(nearjoin, tmp_path, metric
     )
 
 
+@pytest.mark.parametrize("metric", ["cosine", "dot"])
+@pytest.mark.parametrize("options", [["--recall", 0.7], ["--nprobe", 1, "--lists", 500, "--passes", 3]])
+def test_zero_queries_get_exact_rows_and_count_in_the_recall(nearjoin, tmp_path, metric, options):
+    queries, base, _ = skewed()
+    queries[::2] = 0
+    report = nearjoin.json(*approx_join(tmp_path, queries, base), "--metric", metric, *options)
+    found = neighbours_in(tmp_path / "out", K)[0]
+    assert report["method"] == "approx"
+    assert (found[::2] == np.arange(K)).all()
+    nearjoin.run(*approx_join(tmp_path, queries, base), "--metric", metric, "--recall", 1)
+    recall = (found[:, :, None] == neighbours_in(tmp_path / "out", K)[0][:, None]).any(axis=2).mean()
+    assert report["recall"]["mean"] == pytest.approx(recall, abs=0.03)
+
+
+def test_only_zero_queries_have_a_full_recall(nearjoin, tmp_path):
+    join = approx_join(tmp_path, np.zeros((50, DIMS)), clustered(2000, 0, seed=2)[0])
+    assert nearjoin.json(*join, "--lists", 20, "--nprobe", 1)["recall"]["mean"] == 1
+    assert (neighbours_in(tmp_path / "out", K)[0] == np.arange(K)).all()
+
+
 @pytest.mark.parametrize("shape", ["uniform", "foreign queries", "one cluster", "half identical", "sorted"])
 def test_meets_the_recall_on_awkward_data(nearjoin, tmp_path, shape):
     queries, base, hot = skewed()

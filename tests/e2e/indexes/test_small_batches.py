@@ -54,6 +54,14 @@ def test_an_exact_join_reads_a_third_at_most(work, metric, value):
     assert read < report_of(work, "--metric", metric, FROM_VECTORS)["bytes_read"] / 3
 
 
+@pytest.mark.parametrize("method", [[], ["--approx", "--nprobe", 1]])
+def test_a_zero_query_gets_exact_rows_with_no_vector_read(work, method):
+    vectors = index_rows(work, 6000)
+    work.set_queries(np.zeros((2, DIMS), np.float32))
+    assert report_of(work, "--exclude-self", *method)["bytes_read"] < vectors.nbytes / 3
+    assert read_rows(work.out) == brute_force(work.queries, work.base_table(), K, exclude_self=True)
+
+
 @pytest.mark.parametrize(
     ("options", "expected"),
     [
