@@ -78,6 +78,15 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
   if (!hits.uncapped.empty()) hits.uncapped.resize(kept);
 }
 
+// Of queries that each met the same rows. One with no direction scores none of them.
+uint64_t PairsWithDirection(uint64_t pairs, const Matrix& queries, Metric metric) {
+  const auto has_direction = [&](uint32_t query) {
+    return !ivf::HasNoDirection(queries.Slice(query, 1), metric);
+  };
+  return pairs == 0 ? 0
+                    : pairs / queries.rows * std::ranges::count_if(CountUpTo(queries.rows), has_direction);
+}
+
 }  // namespace
 
 std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
@@ -238,7 +247,9 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   }
   // Arrow takes them into a buffer that it grows by copying.
   const RoomForIds room(plan, id_bytes, 2 * id_bytes);
-  const uint64_t pairs = hits.pairs;
+  const uint64_t pairs = plan.has_approx() && probes.size() == 0
+                             ? PairsWithDirection(hits.pairs, search.queries, MetricOf(spec))
+                             : hits.pairs;
   return {ToCandidates(std::move(hits), search.queries, kind, pool), pairs};
 }
 

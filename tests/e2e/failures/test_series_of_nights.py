@@ -1,4 +1,4 @@
-"""Night after night, the base and the workers change, and one cluster refreshes its index and joins through it."""
+"""Each night the base and the workers change, and one cluster refreshes an index and joins through it."""
 
 import numpy as np
 import pyarrow as pa
