@@ -8,9 +8,9 @@ join committed the wrong rows of the old generation's filters.
 **Cause.** Each stored record gets the current version. `PlanFor` stored a revision of an old plan without upgrading it first, so the
 revision passed for a current plan.
 
-**Fix.** `PlanFor` upgrades the plan, and the ledger stores no revision of a plan that is not upgraded. Every old plan with a filter on rows is
-doubted, since a file that it wrongly ruled out leaves no trace.
+**Fix.** `PlanFor` upgrades the plan, and the ledger stores no revision of a plan that is not upgraded. More old plans are doubted
+(`planner/doubts`), since a file that was wrongly ruled out leaves no trace, and new refusals run only at admission.
 
 **Test.** `test_a_refresh_that_waited_for_workers_builds_its_index_afresh`.
 
-**Cost.** None.
+**Cost.** Sound jobs with such filters or keys fail at the upgrade, and must be submitted again.

@@ -17,6 +17,7 @@
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
+#include "planner/doubts.h"
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/snapshot.h"

@@ -8,7 +8,7 @@
 
 #include "job/opening.h"
 #include "plan/build.h"
-#include "planner/planner.h"
+#include "planner/doubts.h"
 #include "table/listing/file_order.h"
 #include "table/snapshot.h"
 

@@ -39,21 +39,21 @@ Snapshot KeysOnly(Snapshot table, int keys) {
   return table;
 }
 
-// Tells the hash of each row's key, unless that has a null. The table has only keys.
-void ForEachKey(Store& store, const Snapshot& table, const RowRange& range, const auto& take) {
+// Tells the hash of each row's key, unless that has a null. The key is in the last `columns`.
+void ForEachKey(Store& store, const Snapshot& table, int columns, const RowRange& range, const auto& take) {
   const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
   const Batch rows = ReadRows(store, table, range).batch;
-  const MatchKeys keys(*rows, {Rows::kOthers, rows->num_columns() - Rows::kOthers});
+  const MatchKeys keys(*rows, {rows->num_columns() - columns, columns});
   for (size_t row = 0; row < keys.size(); ++row) {
     if (!keys[row].empty()) take(Hash(keys[row]));
   }
 }
 
-std::map<uint64_t, KeyCount> SampleKeys(Store& store, const Snapshot& table, Pool& pool) {
+std::map<uint64_t, KeyCount> SampleKeys(Store& store, const Snapshot& table, int columns, Pool& pool) {
   const std::vector<RowRange> stretches = Stretches(table, kStretches);
   std::vector<std::map<uint64_t, uint32_t>> found(stretches.size());
   pool.ParallelFor(stretches.size(), [&](size_t stretch) {
-    ForEachKey(store, table, stretches[stretch], [&](uint64_t key) { ++found[stretch][key]; });
+    ForEachKey(store, table, columns, stretches[stretch], [&](uint64_t key) { ++found[stretch][key]; });
   });
   uint64_t sampled = 0;
   for (const RowRange& stretch : stretches) sampled += stretch.count();
@@ -67,7 +67,7 @@ std::map<uint64_t, KeyCount> SampleKeys(Store& store, const Snapshot& table, Poo
 
 // A sample can take a small key for a large one. So this counts rows, until each key has shown enough or the
 // table ends.
-void DropSmallKeys(Store& store, const Snapshot& table, uint64_t fewest_rows,
+void DropSmallKeys(Store& store, const Snapshot& table, int columns, uint64_t fewest_rows,
                    std::map<uint64_t, KeyCount>& keys, Pool& pool) {
   absl::flat_hash_map<uint64_t, size_t> places;
   for (const uint64_t key : keys | std::views::keys) places.emplace(key, places.size());
@@ -78,7 +78,7 @@ void DropSmallKeys(Store& store, const Snapshot& table, uint64_t fewest_rows,
   pool.ParallelFor(ranges.size(), [&](size_t range) {
     if (std::ranges::all_of(rows, is_enough)) return;
     std::vector<uint64_t> found(rows.size());
-    ForEachKey(store, table, ranges[range], [&](uint64_t key) {
+    ForEachKey(store, table, columns, ranges[range], [&](uint64_t key) {
       if (const auto place = places.find(key); place != places.end()) ++found[place->second];
     });
     for (size_t place = 0; place < rows.size(); ++place) rows[place] += found[place];
@@ -91,13 +91,14 @@ void DropSmallKeys(Store& store, const Snapshot& table, uint64_t fewest_rows,
 LargeKeys FindLargeKeys(Store& store, const Plan& plan, uint64_t fewest_rows, Pool& store_pool) {
   const int columns = plan.spec().match_on_size();
   const Snapshot base = KeysOnly(plan.base(), columns);
-  auto in_base = SampleKeys(store, base, store_pool);
+  // Only whole rows show which of them are skipped.
+  auto in_base = SampleKeys(store, base.spec().skip_invalid() ? plan.base() : base, columns, store_pool);
   std::erase_if(in_base, [&](const auto& key) {
     return key.second.rows < static_cast<double>(fewest_rows) || key.second.stretches < kFewestStretches;
   });
   if (in_base.empty()) return {};
-  DropSmallKeys(store, base, fewest_rows, in_base, store_pool);
-  auto in_queries = SampleKeys(store, KeysOnly(plan.queries(), columns), store_pool);
+  DropSmallKeys(store, base, columns, fewest_rows, in_base, store_pool);
+  auto in_queries = SampleKeys(store, KeysOnly(plan.queries(), columns), columns, store_pool);
   LargeKeys large;
   double queries = 0;
   double pairs = 0;

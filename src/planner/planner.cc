@@ -14,6 +14,7 @@
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/block_sizing.h"
+#include "planner/doubts.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
 #include "planner/inheritance.h"
@@ -21,7 +22,6 @@
 #include "planner/method.h"
 #include "planner/sameness.h"
 #include "planner/step_list.h"
-#include "table/filter/comparisons.h"
 #include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
 
@@ -41,14 +41,6 @@ constexpr size_t kMostRegroupings = 3;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
 constexpr uint32_t kFirstWithWholeIndexes = 6;
-
-// Before kFirstWithTrueComparisons, such values could rule out a whole file, which leaves no trace in a plan.
-bool MayHaveLostFiles(const table::Condition& filter) {
-  return std::ranges::any_of(filter.parts, MayHaveLostFiles) ||
-         std::ranges::any_of(filter.operands, [](const table::Operand& value) {
-           return value.kind == table::Operand::kNumber || table::BytesOfDigest(value.text);
-         });
-}
 
 void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;
@@ -300,31 +292,6 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
   }
   Adopt(plan, shape, cold, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, cold.layout));
   return cold;
-}
-
-std::string DoubtAboutSnapshots(const Plan& plan) {
-  if (plan.format_version() >= kFirstWithTrueComparisons) return "";
-  for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
-    if (table->filters_rows() &&
-        (!table->pruned().empty() || MayHaveLostFiles(table::ParseFilter(table->spec().where()).condition)))
-      return "whose filters could skip the wrong rows";
-    if (!plan.spec().where().empty() && !table->partition_columns().empty() && !table->has_table_version())
-      return "which could give the wrong type to folders in --where";
-  }
-  if (plan.format_version() >= kFirstWithTrueSnapshots) return "";
-  for (const TableSpec* table : {&plan.spec().queries(), &plan.spec().base()}) {
-    if (!table->where().empty()) return "whose filters could choose the wrong files or rows";
-    if (table->skip_invalid()) return "whose --invalid skip could take the valid rows for the invalid ones";
-  }
-  const bool has_keys = !plan.spec().match_on().empty() || !plan.spec().differ_on().empty();
-  if (has_keys && (!plan.queries().partition_columns().empty() || !plan.base().partition_columns().empty()))
-    return "which could give the wrong type to keys that are partitions";
-  return "";
-}
-
-Error DoubtedJobError(const std::string& doubt) {
-  return {ErrorKind::kInput, "the job was accepted by an earlier nearjoin, " + doubt,
-          "submit it again, with a new --job-id"};
 }
 
 Plan UpgradePlan(Plan plan) {

@@ -47,11 +47,8 @@ void LayOut(Plan& plan);
 // The same for a join, with what it is predicted to take.
 Prediction LayOutJoin(Plan& plan, const Speeds& speeds);
 
-// Empty unless the plan's generation may have pinned its inputs wrongly, which nothing can mend.
-std::string DoubtAboutSnapshots(const Plan& plan);
-Error DoubtedJobError(const std::string& doubt);
 // Lays out anew a plan whose steps are of an earlier format. The job, its run and its inputs stay.
-// Throws kInput if there is such a doubt.
+// Throws kInput if there is a DoubtAboutSnapshots.
 Plan UpgradePlan(Plan plan);
 // Calls `take` with each next revision that is worth weighing for these machines, and with what it inherits
 // of the plan's progress. Those that are most like the plan come first. Throws as LayOut does if there is

@@ -140,7 +140,7 @@ class Walk {
     RequireNoHiddenCircle(path, folder);
     ancestors_.push_back(&folder);
     for (const auto& [name, is_inner_link] : folder.entries)
-      Visit(fs::path(path) / name, is_inner_link, hidden || IsHiddenFolder(name));
+      Visit(fs::path(path) / name, is_inner_link, hidden || (IsHiddenFolder(name) && name != kStreamLog));
     ancestors_.pop_back();
   }
 

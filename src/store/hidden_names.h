@@ -5,6 +5,9 @@
 
 namespace nearjoin {
 
+// It holds no rows, but says which files of a Spark stream count.
+inline constexpr std::string_view kStreamLog = "_spark_metadata";
+
 // What writers and desktops leave beside the data.
 inline bool IsHidden(std::string_view name) {
   if (name.starts_with('_')) return name.find('=') == std::string_view::npos;

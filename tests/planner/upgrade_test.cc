@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "plan/build.h"
-#include "planner/planner.h"
+#include "planner/doubts.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {
@@ -11,6 +12,7 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   plain.set_format_version(kFirstWithTrueComparisons - 1);
   plain.mutable_base()->set_filters_rows(true);
   plain.mutable_base()->mutable_spec()->set_where("country = 'DE'");
+  plain.mutable_base()->add_files()->set_url("/base/day=1/rows");
   plain.mutable_queries()->add_partition_columns("version");
   EXPECT_EQ(DoubtAboutSnapshots(plain), "");
 
@@ -20,7 +22,15 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   typed.mutable_spec()->set_where("query.version = base.version");
   Plan bounded = plain;
   bounded.mutable_base()->mutable_spec()->set_where("country = 'DE' AND rate < 0");
-  for (Plan* plan : {&pruned, &typed, &bounded}) {
+  Plan foldered = plain;
+  foldered.mutable_base()->mutable_files(0)->set_url("/base/country=DE/rows");
+  Plan keyed = plain;
+  keyed.mutable_spec()->add_match_on("tenant");
+  keyed.mutable_queries()->clear_partition_columns();
+  keyed.mutable_queries()->set_attribute_schema(
+      table::SchemaToBytes({arrow::field("tenant", arrow::utf8())}));
+  keyed.mutable_base()->set_attribute_schema(table::SchemaToBytes({arrow::field("tenant", arrow::binary())}));
+  for (Plan* plan : {&pruned, &typed, &bounded, &foldered, &keyed}) {
     EXPECT_NE(DoubtAboutSnapshots(*plan), "");
     plan->set_format_version(kBuildGeneration);
     EXPECT_EQ(DoubtAboutSnapshots(*plan), "");

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "delta/actions.h"
+#include "store/hidden_names.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
 #include "table/listing/paths.h"
@@ -19,7 +20,6 @@
 namespace nearjoin::table {
 namespace {
 
-constexpr std::string_view kLogFolder = "_spark_metadata";
 constexpr std::string_view kCompact = ".compact";
 
 using Entries = std::map<uint64_t, std::string>;  // Their URLs, by batch.
@@ -62,7 +62,7 @@ bool IsNamedBySpark(const std::string& url) {
 // Nothing if it is no entry of a stream's log.
 std::optional<uint64_t> BatchOf(const std::string& url) {
   uint64_t batch = 0;
-  const bool is_entry = absl::StrContains(url, kLogFolder) && NameOf(FolderOf(url)) == kLogFolder &&
+  const bool is_entry = absl::StrContains(url, kStreamLog) && NameOf(FolderOf(url)) == kStreamLog &&
                         absl::SimpleAtoi(absl::StripSuffix(NameOf(url), kCompact), &batch);
   return is_entry ? std::optional(batch) : std::nullopt;
 }
@@ -80,7 +80,7 @@ Error UnclearFile(const std::string& sink, const std::string& file, bool log_is_
 }  // namespace
 
 std::string WithoutStreamLog(const std::string& url) {
-  return NameOf(url) == kLogFolder ? FolderOf(url) : url;
+  return NameOf(url) == kStreamLog ? FolderOf(url) : url;
 }
 
 bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::vector<ObjectInfo>()>& list) {
@@ -121,7 +121,7 @@ void RequireFirstBatch(Store& store, const std::string& folder, std::span<const 
   const auto is_its_entry = [&](const ObjectInfo& object) {
     return BatchOf(object.url) && FolderOf(FolderOf(object.url)) == folder;
   };
-  if (std::ranges::none_of(seen, is_its_entry) && std::ranges::count(store.ListNames(folder), kLogFolder) > 0)
+  if (std::ranges::none_of(seen, is_its_entry) && std::ranges::count(store.ListNames(folder), kStreamLog) > 0)
     throw UnclearFile(folder, files.front().url, /*log_is_whole=*/false);
 }
 

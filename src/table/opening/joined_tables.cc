@@ -1,5 +1,6 @@
 #include "table/opening/joined_tables.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
@@ -261,9 +262,11 @@ void NamingSide(const TableSpec& spec, const std::string& side, const std::funct
     };
     narrow("id-column");
     narrow("row-ids");
-    if (!spec.vector_column().empty()) narrow("vector-column");
-    const std::string hint = absl::StrReplaceAll(error.hint(), own);
+    narrow("vector-column");
+    std::string hint = absl::StrReplaceAll(error.hint(), own);
     if (hint == error.hint()) throw;
+    if (spec.vector_column().empty() && absl::StrContains(hint, "vector-column"))
+      hint += "; --vector-column would name it in both tables";
     throw Error(error.kind(), error.what(), hint);
   }
 }

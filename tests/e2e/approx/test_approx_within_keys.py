@@ -88,6 +88,18 @@ def test_a_small_key_at_the_start_of_every_file_is_answered_exactly(nearjoin, tm
     assert read_rows(tmp_path / "out")[: 100 * K] == brute_force(queries[:100], small, K)
 
 
+def test_a_key_that_is_small_without_its_skipped_rows_is_answered_exactly(nearjoin, tmp_path):
+    keys, vectors = np.arange(16_000) % 2, clustered(16_000, 0.8, seed=2)[0]
+    is_valid = (keys == 1) | (np.arange(16_000) % 16 == 0)
+    vectors[~is_valid] = np.nan
+    base = make_table(vectors, shop=keys)
+    queries = make_table(clustered(1000, 0.8, seed=1)[0], shop=np.minimum(np.arange(1000) // 160, 1))
+    join = [*write_inputs(tmp_path, queries, base), "-k", K, "--match-on", "shop", "--invalid", "skip"]
+    assert nearjoin.json(*join, "--approx", "--lists", 2000, "--nprobe", 20)["method"] == "approx"
+    wanted = brute_force(queries[:160], base.filter(is_valid), K, match_on=["shop"])
+    assert read_rows(tmp_path / "out")[: 160 * K] == wanted
+
+
 def test_keys_that_a_sample_takes_for_large_are_answered_exactly(nearjoin, tmp_path):
     """Sixteen keys are just under the limit, and come in runs, so any sample overrates some."""
     keys = np.concatenate([np.arange(16 * 1900) // 100 % 16, np.full(8000, 16)])

@@ -147,6 +147,12 @@ def test_a_glob_leaves_out_no_link_to_nothing(nearjoin, join, tmp_path, glob):
     assert "part-2 is a link to nothing" in nearjoin.run(*join, tmp_path / "base" / glob, code=INPUT).stderr
 
 
+def test_a_stream_whose_log_is_out_of_reach_is_no_plain_folder(nearjoin, join, tmp_path):
+    pq.write_to_dataset(BASE, tmp_path / "base/stream")
+    (tmp_path / "base/stream/_spark_metadata").symlink_to(tmp_path / "share/log")
+    assert "metadata is a link to nothing" in nearjoin.run(*join, tmp_path / "base", code=INPUT).stderr
+
+
 def test_a_partition_with_an_underscore_is_no_link_to_nothing(nearjoin, join, tmp_path):
     pq.write_to_dataset(BASE, tmp_path / "base/_day=1")
     (tmp_path / "base/_day=2").symlink_to(tmp_path / "share/_day=2")

@@ -226,3 +226,9 @@ def test_the_hint_for_missing_ids_leaves_the_other_table_alone(join):
     pq.write_table(rows(x=[5]).drop_columns("id"), "queries")
     write("base", x=[5])
     assert '--query-id-column with one of "x", or pass --query-row-ids' in join(code=INPUT)
+
+
+def test_the_hint_for_an_unclear_vector_leaves_the_other_table_alone(join):
+    pq.write_table(rows(x=[[5.0]]).rename_columns({"vector": "y"}), "queries")
+    write("base", x=[[5.0]])
+    assert "pass --query-vector-column with one of" in join(code=INPUT)

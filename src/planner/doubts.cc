@@ -1,0 +1,72 @@
+#include "planner/doubts.h"
+
+#include <absl/strings/match.h>
+#include <arrow/type_traits.h>
+
+#include <algorithm>
+
+#include "plan/build.h"
+#include "table/filter/comparisons.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+// Such values could rule out a whole file, which leaves no trace in a plan.
+bool MayHaveLostFiles(const table::Condition& filter) {
+  return std::ranges::any_of(filter.parts, MayHaveLostFiles) ||
+         std::ranges::any_of(filter.operands, [](const table::Operand& value) {
+           return value.kind == table::Operand::kNumber || table::BytesOfDigest(value.text);
+         });
+}
+
+bool MayHaveLostRows(const Snapshot& table) {
+  if (table.spec().where().empty()) return false;
+  const table::ParsedFilter filter = table::ParseFilter(table.spec().where());
+  if (table.filters_rows() && (!table.pruned().empty() || MayHaveLostFiles(filter.condition))) return true;
+  const auto is_folder = [&](const std::string& column) {
+    return table.files().empty() || absl::StrContainsIgnoreCase(table.files(0).url(), "/" + column + "=");
+  };
+  return !table.has_table_version() && std::ranges::any_of(filter.columns, is_folder);
+}
+
+bool HasKeyOfTextAndBytes(const Plan& plan) {
+  const auto is_text = [](const Snapshot& table, int from_end) {
+    const auto schema = AttributeSchema(table);
+    return from_end <= schema->num_fields() &&
+           arrow::is_string(schema->field(schema->num_fields() - from_end)->type()->id());
+  };
+  for (int key = 1; key <= plan.spec().match_on_size() + plan.spec().differ_on_size(); ++key) {
+    if (is_text(plan.queries(), key) != is_text(plan.base(), key)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string DoubtAboutSnapshots(const Plan& plan) {
+  if (plan.format_version() >= kFirstWithTrueComparisons) return "";
+  const bool has_keys = !plan.spec().match_on().empty() || !plan.spec().differ_on().empty();
+  for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
+    if (MayHaveLostRows(*table)) return "whose filters could skip the wrong rows";
+    if ((has_keys || !plan.spec().where().empty()) && !table->partition_columns().empty() &&
+        !table->has_table_version())
+      return "which could give the wrong type or value to folders";
+  }
+  if (has_keys && HasKeyOfTextAndBytes(plan)) return "which matched text with bytes";
+  if (plan.format_version() >= kFirstWithTrueSnapshots) return "";
+  for (const TableSpec* table : {&plan.spec().queries(), &plan.spec().base()}) {
+    if (!table->where().empty()) return "whose filters could choose the wrong files or rows";
+    if (table->skip_invalid()) return "whose --invalid skip could take the valid rows for the invalid ones";
+  }
+  if (has_keys && (!plan.queries().partition_columns().empty() || !plan.base().partition_columns().empty()))
+    return "which could give the wrong type to keys that are partitions";
+  return "";
+}
+
+Error DoubtedJobError(const std::string& doubt) {
+  return {ErrorKind::kInput, "the job was accepted by an earlier nearjoin, " + doubt,
+          "submit it again, with a new --job-id"};
+}
+
+}  // namespace nearjoin

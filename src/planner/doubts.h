@@ -1,0 +1,15 @@
+// Tells which plans of an earlier generation cannot be trusted.
+#pragma once
+
+#include <string>
+
+#include "base/error.h"
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+// Empty unless the plan's generation may have pinned its inputs wrongly, which nothing can mend.
+std::string DoubtAboutSnapshots(const Plan& plan);
+Error DoubtedJobError(const std::string& doubt);
+
+}  // namespace nearjoin
