@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/spec.h"
 #include "table/file/vector_type.h"
 #include "table/opening/joined_tables.h"
 #include "table/snapshot.h"
@@ -28,6 +29,8 @@ void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
       queries.bits_are_signed() != base.bits_are_signed())
     table::RefuseMixedBits("the queries and the base");
   SettlePartitionKeys(queries, base, PairedKeys(spec));
+  const int first_key = AttributeSchema(base)->num_fields() - static_cast<int>(BaseKeyColumns(spec).size());
+  for (int key = 0; key < spec.distinct_on_size(); ++key) SettleGroupKey(base, first_key + key);
   if (!spec.where().empty())
     SettleConditionFolders(queries, base, table::ParsePairFilter(spec.where()), PairedKeys(spec));
 }

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <aws/core/auth/AWSCredentialsProvider.h>
 #include <aws/core/config/EndpointResolver.h>
 #include <sys/mman.h>
@@ -48,18 +49,30 @@ struct StrippedFile {
     size_t offset = 0;
     std::string indent;
     bool follows_lone_cr = false;  // To the AWS tools that ends a line too.
+    std::string services;          // The name of its section, if that is one of services.
   };
 
   explicit StrippedFile(const std::string& path) {
     std::ifstream file(path);
     std::string line;
     bool has_lone_cr = false;
+    std::string services;
     for (int number = 1; std::getline(file, line); ++number) {
       const std::vector<std::string> pieces = absl::StrSplit(line, '\r', absl::SkipEmpty());
       has_lone_cr |= pieces.size() > 1;
+      std::string_view words = absl::StripAsciiWhitespace(line);
+      if (absl::ConsumePrefix(&words, "[services ") && absl::ConsumeSuffix(&words, "]")) {
+        services = absl::StripAsciiWhitespace(words);
+        if (services.find_first_of("'\"") != std::string::npos) services.clear();
+      } else if (absl::StrContains(line, '[')) {
+        services.clear();
+      } else if (const size_t key = absl::AsciiStrToLower(line).find("services"); key != std::string::npos) {
+        named_services += line.substr(key + std::string_view("services").size());
+      }
       if (HidesService(line)) unread_line = number;
       if (std::ranges::any_of(pieces, MentionsEndpoint)) {
-        mentions.push_back({number, text.size(), line.substr(0, line.find_first_not_of(" \t")), has_lone_cr});
+        mentions.push_back(
+            {number, text.size(), line.substr(0, line.find_first_not_of(" \t")), has_lone_cr, services});
       } else {
         text += line + '\n';
       }
@@ -72,7 +85,13 @@ struct StrippedFile {
                                     std::format("{}endpoint_url = {}\n", mention.indent, kMark));
   }
 
+  // No tool reads a section of services that no profile names.
+  bool IsUnused(const Mention& mention) const {
+    return !mention.services.empty() && !absl::StrContainsIgnoreCase(named_services, mention.services);
+  }
+
   std::string text;
+  std::string named_services;  // The rest of each line with that key.
   std::vector<Mention> mentions;
   int unread_line = 0;  // One that HidesService, if any.
 };
@@ -113,7 +132,9 @@ void RequireNoneIsLost(const std::string& path, bool is_config, const std::strin
                      "check AWS_PROFILE, give profiles names without spaces, and remove any stray line");
   }
   for (const auto& mention : file.mentions) {
-    if (!mention.follows_lone_cr && IsMarkElsewhere(file.Marked(mention), is_config, own)) continue;
+    if (!mention.follows_lone_cr &&
+        (file.IsUnused(mention) || IsMarkElsewhere(file.Marked(mention), is_config, own)))
+      continue;
     throw DoubtError(
         std::format("the AWS SDK does not read the endpoint on line {} of {}", mention.line, path),
         "write it as 'endpoint_url = URL' in the config file's profile, with LF line ends and no stray line");

@@ -151,7 +151,14 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
   return found.empty() ? -1 : schema.GetFieldIndex(found[0]->name());
 }
 
+bool HoldsOnlyNulls(const arrow::Field& column) {
+  TypePtr type = PlainType(column.type());
+  if (arrow::is_list(type->id())) type = type->field(0)->type();
+  return type->id() == Type::NA;
+}
+
 void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, const std::string& url) {
+  if (HoldsOnlyNulls(column)) return;
   if (HoldsMatrices(column)) {
     throw WrongType(column, url, "that shape holds several vectors in a row",
                     "give each vector a row of its own, or pool or flatten them into one");

@@ -20,6 +20,8 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
 
 // Throws kInput unless the column has vectors that can be read as `type`.
 void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, const std::string& url);
+// Such a column, or its lists, has no type, as pandas writes a frame without any vector.
+bool HoldsOnlyNulls(const arrow::Field& column);
 // What such a column's vectors are stored as lists of.
 arrow::Type::type VectorElement(const arrow::Field& column);
 

@@ -22,6 +22,17 @@ const arrow::Status kExtensionsForgotten = arrow::UnregisterExtensionType(kTenso
                                            arrow::UnregisterExtensionType("arrow.variable_shape_tensor") &
                                            arrow::UnregisterExtensionType("arrow.opaque");
 
+// deltalake stores UUIDs as plain bytes, and still calls them UUIDs.
+class UuidOrBytes : public arrow::extension::UuidType {
+ public:
+  arrow::Result<TypePtr> Deserialize(TypePtr storage, const std::string& description) const override {
+    return UuidType::Deserialize(storage, description).ValueOr(storage);
+  }
+};
+
+const bool kUuidsReplaced = arrow::UnregisterExtensionType("arrow.uuid").ok() &&
+                            arrow::RegisterExtensionType(std::make_shared<UuidOrBytes>()).ok();
+
 // Applies `change` to every type within `type`, from the inside out. Extensions give way to their storage.
 TypePtr Rewrite(const TypePtr& type, const std::function<TypePtr(const TypePtr&)>& change) {
   if (type->id() == Type::EXTENSION) {
@@ -114,6 +125,10 @@ std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr&
 
 std::shared_ptr<arrow::Array> ConformToTable(const arrow::Array& stored, const arrow::Field& column) {
   auto cast = CastValues(*CheckedAndWide(stored), column.type());
+  // Arrow's safe cast allows that.
+  if (cast.ok() && stored.type_id() == Type::TIMESTAMP && arrow::is_date(column.type()->id()) &&
+      !Conform(**cast, stored.type())->Equals(stored))
+    cast = arrow::Status::Invalid("a time of day would be lost");
   if (!cast.status().IsInvalid()) return Expect(std::move(cast));
   throw Unusable(std::format("column {} has type {} here and {} in the table as a whole, which does not hold "
                              "all its values: {}",

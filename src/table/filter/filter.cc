@@ -40,6 +40,8 @@ void AddFacts(const arrow::Field& field, const ValueBounds& bounds, bool may_pas
   if (!bounds.may_have_nulls) facts.push_back(compute::is_valid(column));
   // Writers leave NaN out of their bounds.
   if (!bounds.least || !bounds.greatest || (may_pass_nan && arrow::is_floating(field.type()->id()))) return;
+  // A cast would drop their time of day.
+  if (arrow::is_date(field.type()->id()) && bounds.least->type->id() == arrow::Type::TIMESTAMP) return;
   const auto least = compute::Cast(bounds.least, field.type());
   const auto greatest = compute::Cast(bounds.greatest, field.type());
   if (!least.ok() || !greatest.ok()) return;

@@ -19,7 +19,7 @@ LengthCounts LengthsIn(const Snapshot& snapshot, const StoredStretch& stretch) {
   const std::vector<bool>& is_match = stretch.is_match;
   const size_t begin = std::find(is_match.begin(), is_match.end(), true) - is_match.begin();
   const size_t end = is_match.rend() - std::find(is_match.rbegin(), is_match.rend(), true);
-  const int column = stretch.file.Find(snapshot.vector_column());
+  const int column = stretch.file.FindVectors(snapshot.vector_column());
   if (column < 0 || begin >= end) return {};
   const Lengths lengths = stretch.file.reader().ReadLengths(column, stretch.first + begin, end - begin);
   LengthCounts counts;

@@ -8,6 +8,7 @@
 #include <format>
 
 #include "table/file/file_errors.h"
+#include "table/filter/comparisons.h"
 #include "table/listing/partitions.h"
 
 namespace nearjoin::table {
@@ -24,6 +25,10 @@ ScalarPtr ValueSpelled(const std::string& text, FileReader& reader, int column) 
     return Expect(Conform(*reader.ReadColumn(column, 0, 1).front(), type)->GetScalar(0));
   };
   if (IsStandIn(text) && !first()->is_valid) return arrow::MakeNullScalar(type);
+  if (const auto bytes = arrow::is_binary(type->id()) ? BytesOfDigest(text) : std::nullopt) {
+    ScalarPtr digest = Expect(arrow::MakeScalar(type, arrow::Buffer::FromString(*bytes)));
+    if (digest->Equals(*first())) return digest;
+  }
   try {
     return ParsePartitionValue(text, type);
   } catch (const std::exception&) {

@@ -308,6 +308,22 @@ void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
   base.set_attribute_schema(table::SchemaToBytes(base_columns));
 }
 
+void SettleGroupKey(Snapshot& base, int attribute) {
+  arrow::FieldVector columns = AttributeSchema(base)->fields();
+  const Texts texts = base.has_table_version() ? std::nullopt : FolderTexts(base, *columns[attribute]);
+  if (!texts) return;
+  std::set<std::string> typed = *texts;
+  std::erase_if(typed, table::IsStandIn);
+  const table::TypePtr type = table::TypeSpelledBy(typed);
+  if (!arrow::is_temporal(type->id()) && type->id() != arrow::Type::BOOL) return;
+  std::set<std::string> values;
+  for (const std::string& text : typed) values.insert(table::ParsePartitionValue(text, type)->ToString());
+  if (values.size() == typed.size()) return;
+  if (typed != *texts) table::RequireSameAsText(columns[attribute]->name(), *texts, *texts, false);
+  columns[attribute] = columns[attribute]->WithType(type);
+  base.set_attribute_schema(table::SchemaToBytes(columns));
+}
+
 void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,
                             int keys) {
   const ConditionFolders folders(queries, base, parsed, keys);

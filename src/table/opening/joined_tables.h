@@ -29,6 +29,9 @@ bool IsUntyped(const Snapshot& table, const arrow::Field& column);
 // so where they all spell values of the other side's type, they are from now on read in that type.
 void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys);
 
+// Writers spell one time or boolean in several ways. If that attribute's folders do, it is read by value.
+void SettleGroupKey(Snapshot& base, int attribute);
+
 // The condition's columns come just before those keys. Folders among them get the types that a filter would
 // see, but stay text beside a column of text. Throws kUsage where spellings and values disagree.
 void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,

@@ -343,7 +343,8 @@ class SnapshotOpener {
   void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
     const arrow::Schema& schema = *opened.reader().schema();
     uint64_t rows = opened.reader().rows();
-    SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
+    const bool has_vectors = !columns_.vector.empty() && FindNeeded(opened, columns_.vector) >= 0;
+    SurveyRequest request{.vector_column = has_vectors ? opened.FindVectors(columns_.vector) : -1,
                           .spacing_bytes = spacing_bytes_,
                           .is_one_of_few = file.size() * kFewFiles >= wanted_bytes_};
     if (request.vector_column >= 0) {

@@ -39,6 +39,18 @@ BufferPtr BytesOfFooter(const FileBytes& bytes) {
   return arrow::SliceBuffer(end, footer_bytes - kTrailerBytes - length, length);
 }
 
+int ZonesIn(const arrow::DataType& type) {
+  if (type.id() == arrow::Type::TIMESTAMP)
+    return static_cast<const arrow::TimestampType&>(type).timezone().empty() ? 0 : 1;
+  int zones = 0;
+  for (const auto& child : type.fields()) zones += ZonesIn(*child->type());
+  return zones;
+}
+
+bool HasLostZone(const arrow::DataType& written, const arrow::DataType& read) {
+  return ZonesIn(read) < ZonesIn(written);
+}
+
 class ParquetFile : public FileReader {
  public:
   ParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid)
@@ -50,7 +62,11 @@ class ParquetFile : public FileReader {
                                                 &manifest_));
     arrow::FieldVector fields;
     for (const auto& field : manifest_.schema_fields) {
-      fields.push_back(manifest_.origin_schema ? field.field : field.field->WithType(WithInstants(field)));
+      const bool has_instants =
+          !manifest_.origin_schema ||
+          HasLostZone(*manifest_.origin_schema->field(static_cast<int>(fields.size()))->type(),
+                      *field.field->type());
+      fields.push_back(has_instants ? field.field->WithType(WithInstants(field)) : field.field);
     }
     schema_ = arrow::schema(std::move(fields), footer_.notes());
   }

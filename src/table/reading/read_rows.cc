@@ -218,7 +218,7 @@ class RangeReader {
 
   void ReadVectors(const TableFile& file, VectorSink& sink) const {
     if (snapshot_.vector_column().empty()) return;
-    if (const int column = file.Find(snapshot_.vector_column()); column >= 0) {
+    if (const int column = file.FindVectors(snapshot_.vector_column()); column >= 0) {
       file.reader().ReadVectors(column, sink);
     } else {
       for (uint64_t row = sink.first(); row < sink.end(); ++row) sink.Reject(row, kNullVector);

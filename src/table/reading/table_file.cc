@@ -50,6 +50,11 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
   }
 }
 
+int TableFile::FindVectors(const std::string& name) const {
+  const int column = Find(name);
+  return column >= 0 && HoldsOnlyNulls(*reader().schema()->field(column)) ? -1 : column;
+}
+
 int TableFile::Find(const std::string& name) const {
   const int column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/is_declared_);
   if (column < 0) return -1;

@@ -26,6 +26,8 @@ class TableFile {
 
   // -1 if the file lacks the column.
   int Find(const std::string& name) const;
+  // Also -1 if the column's type shows that no row has a vector.
+  int FindVectors(const std::string& name) const;
   // The column's values in the field's type: the partition's value, or nulls, if the file lacks it.
   std::shared_ptr<arrow::Array> ReadAttribute(const arrow::Field& field, uint64_t first,
                                               uint64_t count) const;

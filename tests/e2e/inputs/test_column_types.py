@@ -10,6 +10,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 from harness import INPUT, USAGE
 from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 
@@ -259,3 +260,23 @@ def test_an_ipc_file_padded_as_by_arrow_rs(join):
         path.write_bytes(b"ARROW1".ljust(64, b"\0") + sink.getvalue().to_pybytes()[64:])
 
     assert join(BASE, write).rows == brute_force(QUERIES, BASE, K)
+
+
+def test_uuids_that_deltalake_wrote_are_bytes(join, tmp_path):
+    base = make_table(VECTORS, pa.array([uuid.UUID(int=row).bytes for row in range(len(VECTORS))], pa.uuid()))
+    join(base, lambda table, path: write_deltalake(path, table))
+    found = [(*row[:2], uuid.UUID(bytes=row[2]).int, *row[3:]) for row in read_rows(tmp_path / "out.parquet")]
+    assert found == brute_force(QUERIES, BASE, K)
+
+
+@pytest.mark.parametrize("name", ["first", "last"])
+@pytest.mark.parametrize("vector", [None, []], ids=["null", "empty"])
+def test_a_file_without_any_vector_has_only_invalid_rows(join, tmp_path, name, vector):
+    def write(table, path):
+        path.mkdir(exist_ok=True)
+        pq.write_table(table, path / "good")
+        pq.write_table(pa.table({"id": [1000], "vector": [vector]}), path / name)
+
+    assert "the vector is null" in str(join(BASE, write, code=INPUT))
+    join(BASE, write, "--invalid", "skip")
+    assert read_rows(tmp_path / "out.parquet") == brute_force(QUERIES, BASE, K)

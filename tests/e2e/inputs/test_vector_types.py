@@ -385,7 +385,12 @@ def test_bits_outlast_a_lost_worker(nearjoin, start_cluster, tmp_path):
     [
         ({"vector": [b"abcd"]}, "", INPUT, "pass --vector-type with one of bfloat16"),
         ({"code": [b"abcd"]}, "", INPUT, 'if one of "code" has the vectors, pass --vector-type'),
-        ({"a": [b"abcd"], "b": [[1.0]]}, "--vector-type int8", INPUT, "pass --query-vector-column with one of"),
+        (
+            {"a": [b"abcd"], "b": [[1.0]]},
+            "--vector-type int8",
+            INPUT,
+            "pass --query-vector-column with one of",
+        ),
         ({"vector": ["abcd"]}, "--vector-type int8", INPUT, "parse each value"),
         ({"vector": [b"abc"]}, "--vector-type float16", INPUT, "3 bytes, which are no whole number"),
         (

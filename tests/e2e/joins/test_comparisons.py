@@ -222,6 +222,34 @@ def test_files_may_repeat_their_folders_value(join, values):
     assert join("--where", "base.x = query.x") == {(0, 0), (1, 1)}
 
 
+def test_int96_keeps_the_zone_that_its_writer_noted(join):
+    times = pa.array([0, 3600], pa.timestamp("s", "UTC"))
+    pq.write_table(rows(x=times), "queries", flavor="spark")
+    write("base", x=times)
+    assert join("--where", "query.x > base.x") == {(1, 0)}
+
+
+def test_files_may_repeat_their_folders_uuid_as_bytes(join, tmp_path):
+    (tmp_path / f"base/x={UUIDS[0]}").mkdir(parents=True)
+    for name in "queries", f"base/x={UUIDS[0]}/rows":
+        write(name, x=[UUIDS[0].bytes])
+    assert join("--match-on", "x") == {(0, 0)}
+
+
+@pytest.mark.parametrize("rule", [("--base-where", "x > '2027-01-05 01:00:00'"), ("--match-on", "x")])
+def test_times_are_not_cut_to_the_dates_of_folders(join, rule):
+    for name in "queries", "base":
+        write_folders(name, ["2027-01-05"])
+    write("base/z", x=[datetime.datetime(2027, 1, 5, 5)])
+    assert "a time of day would be lost" in join(*rule, code=INPUT)
+
+
+def test_two_spellings_of_one_time_are_one_group(join):
+    write("queries", x=[0])
+    write_folders("base", ["2027-01-05 01:00:00", "2027-01-05 01:00:00.000000", "2027-01-05 02:00:00"])
+    assert join("--distinct-on", "x") == {(0, 0), (0, 2)}
+
+
 def test_the_hint_for_missing_ids_leaves_the_other_table_alone(join):
     pq.write_table(rows(x=[5]).drop_columns("id"), "queries")
     write("base", x=[5])

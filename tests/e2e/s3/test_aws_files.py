@@ -71,6 +71,9 @@ MEANT_FOR_AMAZON = {
     "another profile's services": {
         "config": f"[profile p]\nservices = s\n[services s]\ns3=\n endpoint_url={URL}\nsqs=\n endpoint_url=a"
     },
+    "services that no profile names": {
+        "config": f"[default]\n[services local]\ns3 =\n  endpoint_url = {URL}\n"
+    },
     "comments": {"config": f"[default]\n# endpoint_url = {URL}\n ; endpoint_url = {URL}\n"},
     "ignored by the profile": {
         "config": "[default]\nignore_configured_endpoint_urls = true\nendpoint_url = a"
