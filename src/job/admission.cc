@@ -329,9 +329,10 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
     if (!earlier || earlier->run_id() == draft.run_id()) throw;
     accepted = std::move(*earlier);
   }
-  if (accepted.run_id() == draft.run_id()) return {.plan = std::move(accepted), .is_new = true};
-  Discard(store, draft, store_pool);
+  const bool is_new = accepted.run_id() == draft.run_id();
+  if (!is_new) Discard(store, draft, store_pool);
   RequireNotForgotten(store, accepted);
+  if (is_new) return {.plan = std::move(accepted), .is_new = true};
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
 }

@@ -80,7 +80,11 @@ std::string WaypointFile(const Plan& plan, uint64_t name) {
   return std::format("{}/waypoint-{:016x}", RevisionFolder(plan, kWorkingFolder, /*revision=*/0), name);
 }
 
-std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped", plan.revision()); }
+std::string SkippedFolder(const Plan& plan) {
+  const std::string folder = RevisionFolder(plan, "skipped", plan.revision());
+  // After a restore, two plans may have had one revision's number.
+  return plan.fingerprint() == 0 ? folder : std::format("{}-{:016x}", folder, plan.fingerprint());
+}
 
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();

@@ -66,13 +66,16 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     reply.SetClientErrorMessage(cause);
   }
 
-  // A proxy's web page may have status 200 and an ETag. The store confirms a put or a delete with no body.
+  // A proxy's web page may have status 200 and an ETag. The store confirms a put or a delete with no body,
+  // and gives a request id with an object of that type.
   static std::shared_ptr<Aws::Http::HttpResponse> DoubtingPage(
       std::shared_ptr<Aws::Http::HttpResponse> reply) {
     const auto method = reply->GetOriginatingRequest().GetMethod();
-    if ((method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_DELETE) &&
-        static_cast<int>(reply->GetResponseCode()) / 100 == 2 && reply->HasHeader("content-type") &&
-        reply->GetContentType().starts_with("text/html") && reply->GetResponseBody().tellp() > 0)
+    const bool is_change =
+        method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_DELETE;
+    if (static_cast<int>(reply->GetResponseCode()) / 100 == 2 && reply->HasHeader("content-type") &&
+        reply->GetContentType().starts_with("text/html") &&
+        (is_change ? reply->GetResponseBody().tellp() > 0 : !reply->HasHeader("x-amz-request-id")))
       Doubt(*reply, "the reply is a web page");
     return reply;
   }

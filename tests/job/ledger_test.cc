@@ -1,6 +1,7 @@
 #include "job/ledger.h"
 
 #include "plan/build.h"
+#include "plan/folders.h"
 #include "support/errors.h"
 #include "support/memory_store.h"
 
@@ -70,6 +71,7 @@ TEST_F(LedgerTest, ReceiptsCountOnlyForThePlanThatMadeThem) {
     return ledger.ReadRun("job", "run+1");
   };
   const Plan lost = revise_for(1);
+  EXPECT_NE(SkippedFolder(lost), SkippedFolder(revise_for(3)));
   Progress progress;
   progress.add_receipts();
   progress.set_plan_fingerprint(lost.fingerprint());

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from harness import INPUT
+from harness import INPUT, SUPERSEDED
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, rows_of, write_inputs
 from peaks import npy_tables
@@ -198,3 +198,42 @@ def test_an_index_is_read_although_every_long_download_breaks(nearjoin, minio, t
     with s3_front(minio, break_downloads) as env:
         nearjoin.run(*job, "--out", tmp_path / "out", env=env)
     assert read_rows(tmp_path / "out") == read_rows(tmp_path / "calm")
+
+
+@pytest.mark.parametrize("command", ["GET", "HEAD"])
+def test_a_web_page_is_no_object(nearjoin, minio, bucket, join, tmp_path, command):
+    put(minio, bucket, "base.parquet", BASE)
+    asked = set()
+
+    def page_at_first(exchange):
+        if exchange.command == command and exchange.path.endswith(".parquet") and not asked:
+            asked.add(exchange.path)
+            return exchange.answer(*PAGE)
+        return exchange.pass_on()
+
+    with s3_front(minio, page_at_first) as env:
+        nearjoin.run(*join(f"{bucket}/base.parquet"), env=env)
+    assert asked
+    assert read_rows(tmp_path / "out.parquet") == EXPECTED
+
+
+def test_an_object_may_have_the_type_of_a_web_page(nearjoin, minio, bucket, join, tmp_path):
+    name, content = bucket.removeprefix("s3://"), (tmp_path / "base.parquet").read_bytes()
+    minio.client.put_object(Bucket=name, Key="base.parquet", Body=content, ContentType="text/html")
+    nearjoin.run(*join(f"{bucket}/base.parquet"), env=minio.env)
+    assert read_rows(tmp_path / "out.parquet") == EXPECTED
+
+
+def test_a_plan_may_land_after_its_twin_has_ended(nearjoin, minio, bucket, join):
+    command, twins = [*join(out=f"{bucket}/out.parquet"), "--job-id", "night"], []
+
+    def run_twin_first(exchange):
+        if exchange.command == "PUT" and exchange.path.endswith("/plan.json") and not twins:
+            twins.append(nearjoin.start(*command, env=minio.env))
+            twins[0].wait()
+        exchange.pass_on()
+
+    with s3_front(minio, run_twin_first) as env:
+        nearjoin.run(*command, env=env, code=SUPERSEDED)
+    assert twins[0].returncode == 0
+    assert rows_at(minio, f"{bucket}/out.parquet") == EXPECTED
