@@ -24,15 +24,9 @@ from nearjoin._frames import (
 from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
+from nearjoin._spent import refusing_spent
 from nearjoin._storage import HandOverFolder
-from nearjoin._streams import (
-    delta_location,
-    is_instance,
-    is_query,
-    may_be_spent,
-    open_stream,
-    select_from_delta,
-)
+from nearjoin._streams import delta_location, is_instance, is_query, open_stream, select_from_delta
 from nearjoin._turns import turn_to_read
 
 
@@ -83,9 +77,7 @@ def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOve
             copies[name] = copies["queries"]  # A stream can be read only once.
         elif not is_stored(arguments[name]):
             with _reading(name), turn_to_read(arguments[name]):
-                rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
-                copies[name] = write_copy(rows, name, folder)
-            _refuse_spent_stream(arguments, name, copies[name])
+                copies[name] = _copy(arguments, name, folder)
     share_rows = _require_shared_ids(
         arguments, {name: copies[name] for name in PREFIXES if name in copies}, given, on_s3
     )
@@ -209,6 +201,14 @@ class _NotATableError(TypeError):
     pass
 
 
+def _copy(arguments: Mapping[str, Any], name: str, folder: HandOverFolder) -> Copy:
+    rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
+    if not isinstance(rows, np.ndarray):
+        may_be_empty = name != "exclude" and bool(arguments.get("allow_empty"))
+        rows = refusing_spent(arguments[name], name, rows, may_be_empty)
+    return write_copy(rows, name, folder)
+
+
 def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.ndarray:
     """Gives a matrix, or a table in one or more pieces."""
     table = arguments[name]
@@ -250,15 +250,6 @@ def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] 
     column = arguments.get(PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
     refuse_promoted_columns(arguments[name], first.schema, column)
     return itertools.chain([first], rows)
-
-
-def _refuse_spent_stream(arguments: Mapping[str, Any], name: str, copy: Copy) -> None:
-    may_be_empty = name != "exclude" and arguments.get("allow_empty")
-    if copy.rows == 0 and copy.matrix is None and not may_be_empty and may_be_spent(arguments[name]):
-        raise InputError(
-            f"the stream of {name} gave no rows: it is empty, has been read, or was closed by a later query",
-            "give each DuckDB stream its own cursor(); if it may be empty, pass a table or a relation",
-        )
 
 
 def _read_pairs(pairs: Any) -> Iterator[pa.Table]:

@@ -1,9 +1,10 @@
 """Reads other libraries' tables a piece at a time, so that one larger than memory can be handed over."""
 
+import itertools
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Iterator, Sized
+from collections.abc import Collection, Iterable, Iterator
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any
@@ -39,16 +40,6 @@ def is_instance(table: object, module: str, kind: str) -> bool:
 def is_query(table: object) -> bool:
     """Whether reading it runs something. A lazy frame may stand for a relation."""
     return is_instance(table, "duckdb", "DuckDBPyRelation") or is_instance(table, "polars", "LazyFrame")
-
-
-def may_be_spent(table: Any) -> bool:
-    """Of a table that has just given no rows: whether it may give its rows only once."""
-    if is_instance(table, "pyarrow.dataset", "Scanner"):
-        try:
-            table.to_table()
-        except pa.ArrowInvalid:
-            return True
-    return hasattr(type(table), "__arrow_c_stream__") and not isinstance(table, Sized)
 
 
 def delta_location(table: Any) -> str | None:
@@ -110,6 +101,9 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     """
     if is_instance(table, "polars", "LazyFrame"):
         return _scan_polars(_with_arrow_types(table, options))
+    is_of_frames = isinstance(table, Iterator) and type(table).__module__.startswith("polars.")
+    if is_of_frames and (first := next(pieces := _read_frames(table, options), None)) is not None:
+        return itertools.chain([first], pieces)
     if is_instance(table, "polars", "DataFrame"):
         table = _with_arrow_types(table, options)
     elif is_instance(table, "polars", "Series"):
@@ -350,6 +344,11 @@ def _run_to_marked_end(relation: Any) -> Iterator[pa.Table]:
         yield piece.remove_column(width).slice(0, len(piece) - has_ended)
     if not has_ended:
         raise ValueError("another query of its connection has ended it", "give each thread its own cursor()")
+
+
+def _read_frames(frames: Iterator[Any], options: str) -> Iterator[pa.Table]:
+    """Their Arrow stream does not show that a column holds objects."""
+    return (pa.table(_with_arrow_types(frame, options)) for frame in frames)
 
 
 def _sink_polars(frame: Any) -> Iterator[pa.RecordBatch]:

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -558,6 +559,80 @@ def test_manifests_are_synced_before_the_catalog_names_them(monkeypatch):
     join(table)
     assert early > stored("*.avro") | stored("metadata")
     assert table.metadata_location in synced
+
+
+def test_the_metadata_is_synced_before_the_catalog_names_it(monkeypatch):
+    table, early = new_table(), set()
+
+    def note(file):
+        if not table.catalog.load_table(table.name()).snapshots():
+            early.add(f"file://{os.readlink(f'/proc/self/fd/{file}')}")
+
+    monkeypatch.setattr(os, "fsync", note)
+    join(table)
+    assert table.metadata_location in early
+
+
+@pytest.mark.parametrize("moment", ["after", "just before", "just after"])
+def test_a_job_on_a_second_registration_spares_the_commits_of_the_first(moment):
+    join(table := new_table(), 1)
+    trial = table.catalog.register_table("db.trial", table.metadata_location)
+    if moment == "just before":
+        at_next_commit(table, lambda commit: (join(trial, 3), commit()))
+    elif moment == "just after":
+        at_next_commit(table, lambda commit: (commit(), join(trial, 3)))
+    join(table, 2)
+    join(trial, 4)
+    assert history(table) == [1, 2]
+    join(table, 5)
+    assert history(trial)[-1] == 4
+
+
+def test_a_job_through_a_restored_catalog_spares_the_commits_that_it_lacks():
+    join(table := new_table(), 1)
+    backup = table.metadata_location
+    join(table, 2)
+    table.catalog.drop_table(table.name())
+    join(table.catalog.register_table(table.name(), backup))
+    assert_nearest(table.scan(), k=2)
+    assert len(stored("_marks/*")) == 1
+
+
+def test_an_offer_that_a_second_registration_is_deleting_is_not_committed(cluster, monkeypatch):
+    table = new_table()
+    trial = table.catalog.register_table("db.trial", table.metadata_location)
+    job_id = offer(table, cluster)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("nearjoin._iceberg.offers.Offers._delete_folder", Mock(side_effect=KeyboardInterrupt))
+        join(trial)
+    with pytest.raises(nearjoin.InputError, match="cannot be committed"):
+        nearjoin.wait(job_id, cluster, out=table)
+    assert history(table) == []
+
+
+def move_data_path(table, name):
+    table.transaction().set_properties(
+        {"write.data.path": Path(name).absolute().as_uri()}
+    ).commit_transaction()
+
+
+def test_a_job_id_commits_once_whatever_the_data_path_becomes():
+    table, versions = new_table(), {}
+    for k in 1, 2, 3:
+        versions[k] = join(table, k, job_id=f"night-{k}").version
+        move_data_path(table, f"after-{k}")
+    assert {k: join(table, k, job_id=f"night-{k}").version for k in versions} == versions
+    with pytest.raises(nearjoin.UsageError, match="was used before"):
+        join(table, 4, job_id="night-2")
+    assert "/after-3/" in join(table, 4, job_id="night-4").out
+    assert history(table) == [1, 2, 3, 4]
+
+
+def test_a_job_is_committed_after_the_data_path_has_changed(cluster):
+    job_id = offer(table := new_table(), cluster)
+    move_data_path(table, "elsewhere")
+    nearjoin.wait(job_id, cluster, out=table)
+    assert history(table) == [3]
 
 
 def test_a_relative_location_is_refused(tmp_path):

@@ -4,6 +4,7 @@ import datetime
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
 import duckdb
@@ -359,8 +360,9 @@ def test_a_row_of_floats_makes_no_numbers_of_bfloat16(form):
     assert nearjoin.join(form([*QUERIES.tolist(), [0] * dims]), halves, vector_type="bfloat16")
 
 
-def test_a_polars_series_of_objects_is_refused():
-    rows = pl.Series(list(np.ones((3, 4), np.uint8)), dtype=pl.Object)
+@pytest.mark.parametrize("form", [pl.Series, lambda rows: rows.to_frame("vector").lazy().collect_batches()])
+def test_a_polars_series_of_objects_is_refused(form):
+    rows = form(pl.Series(list(np.ones((3, 4), np.uint8)), dtype=pl.Object))
     with pytest.raises(nearjoin.InputError, match="holds Python objects"):
         nearjoin.join(rows, rows, vector_type="bits", metric="hamming")
 
@@ -402,6 +404,40 @@ def test_other_kinds_of_spent_stream_are_told_from_empty_tables():
         assert_nearest(nearjoin.join(QUERIES, BASE, exclude=empty))
 
 
+ONE_SHOT = {
+    "reader": lambda rows: rows.to_reader(100),
+    "polars": lambda rows: pl.from_arrow(rows).lazy().collect_batches(chunk_size=100),
+    "relation": lambda rows: duckdb.from_arrow(rows.to_reader(100)),
+}
+
+
+@pytest.mark.parametrize("kind", ONE_SHOT)
+def test_a_second_call_takes_no_stream_for_empty(kind):
+    base = ONE_SHOT[kind](make_table(BASE))
+    assert_nearest(nearjoin.join(QUERIES, base))
+    with pytest.raises(nearjoin.InputError, match="has been read before"):
+        nearjoin.join(QUERIES, base, allow_empty=True)
+
+
+@pytest.mark.parametrize("kind", ONE_SHOT)
+def test_a_retry_joins_no_rest_of_a_stream(kind, monkeypatch):
+    base = ONE_SHOT[kind](make_table(BASE))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(pa.ipc.RecordBatchFileWriter, "write_table", Mock(side_effect=KeyboardInterrupt))
+        nearjoin.join(QUERIES, base)
+    with pytest.raises(nearjoin.InputError, match="has been read before"):
+        nearjoin.join(QUERIES, base)
+
+
+def test_a_relation_over_a_table_serves_many_calls():
+    (over_arrow := (connection := duckdb.connect()).from_arrow(make_table(BASE))).create("items")
+    items = connection.table("items")
+    for base in over_arrow, over_arrow, items:
+        assert_nearest(nearjoin.join(QUERIES, base))
+    connection.execute("delete from items")
+    assert not nearjoin.join(QUERIES, items)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB shows it as a relation with no rows")
 def test_a_relation_over_a_spent_reader():
     (reader := pa.table({"query_id": [0], "base_id": [0]}).to_reader()).read_all()
@@ -416,14 +452,20 @@ def test_the_hint_for_a_list_of_bytes_works():
     assert_nearest(nearjoin.join(pa.array(rows), BASE, vector_type="float32"))
 
 
-def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path):
+HIDES_PANIC = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it ends like a whole one")
+
+
+@pytest.mark.parametrize(
+    "form", [pl.LazyFrame.lazy, pytest.param(pl.LazyFrame.collect_batches, marks=HIDES_PANIC)]
+)
+def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path, form):
     days = pa.array([0] * 49_999 + [2**31 - 1], pa.date32())
     pl.from_arrow(make_table(np.ones((len(days), 2), np.float32), day=days)).write_parquet(
         tmp_path / "rows", row_group_size=2000
     )
     frame = pl.scan_parquet(tmp_path / "rows").with_columns(pl.col("day").dt.strftime("%Y"))
     with pytest.raises(nearjoin.InputError, match="base cannot be read"):
-        nearjoin.join([[1.0, 1.0]], frame)
+        nearjoin.join([[1.0, 1.0]], form(frame))
 
 
 @pytest.mark.parametrize("as_frames", [False, True])

@@ -1,9 +1,13 @@
 """What finished jobs have left beside an Iceberg table, and which of them the table has taken.
 
 The program stores one offer for each job. The table has, as a property, the turn of the last one committed.
+
+A table may be registered twice, and then neither registration knows the other's snapshots. So each leaves
+marks on an offer. One that commits it and one that drops it each write their own before they look.
 """
 
 import base64
+import hashlib
 import json
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -17,9 +21,11 @@ from pyiceberg.table.snapshots import Snapshot
 from nearjoin._checksums import check_record
 from nearjoin._errors import InputError
 from nearjoin._iceberg.places import lacks_snapshots
+from nearjoin._iceberg.syncing import sync
 
 FORMAT_VERSION = 1
 RUN_NOTE = "nearjoinJobId"
+COMMITTED, DROPPED = "committed", "dropped"  # Any other mark is the claim of a registration.
 
 
 class Turn(NamedTuple):
@@ -63,6 +69,14 @@ def snapshot_of(table: Table, run: str) -> Snapshot | None:
     return next((each for each in table.snapshots() if each.summary and each.summary[RUN_NOTE] == run), None)
 
 
+def _registration(table: Table) -> str:
+    """Two that are taken for one still see what the other has committed."""
+    settings = table.catalog.properties
+    server = str(settings.get("uri")).rpartition("@")[2].partition("?")[0]  # With no password.
+    names = [table.catalog.name, server, settings.get("warehouse"), *table.name()]
+    return hashlib.sha256(repr(names).encode()).hexdigest()[:16]
+
+
 class Offers:
     """Those for one partition, or for the whole table. They are read as the table's readers would."""
 
@@ -93,8 +107,14 @@ class Offers:
             )
         return Offer(Turn(int(record.get("turn", 0)), run), record)
 
-    def missing_part(self, offer: Offer) -> str | None:
-        sizes = self._sizes(f"data/{offer.turn.run}")
+    def has_records_of(self, job_id: str) -> bool:
+        """Of a job without a cluster."""
+        return bool(self._sizes(f"_nearjoin/jobs/{job_id}"))
+
+    def claim(self, offer: Offer) -> str | None:
+        """Keeps other registrations from deleting its parts. Gives one that is gone, or about to go."""
+        is_dropped = DROPPED in self._mark(offer, _registration(self._table))
+        sizes = {} if is_dropped else self._sizes(f"data/{offer.turn.run}")
         missing = (part["path"] for part in offer.parts if sizes.get(part["path"]) != part["size"])
         return next((f"{self.folder}/{path}" for path in missing), None)
 
@@ -107,16 +127,38 @@ class Offers:
             offer = self.read(path.rpartition("/")[2].removesuffix(".json"))
             if not offer or not (offer.is_withdrawn or (last and offer.turn <= last)):
                 continue
+            if snapshot_of(self._table, offer.turn.run):
+                self._mark(offer, COMMITTED)
             # If this is off, tables that this one does not know may share its files.
             if self._table.properties.get("gc.enabled", "true").lower() == "true":
                 self._delete_unused(offer)
             # The next job takes its turn from the last offer, and an unclosed job may still write parts.
             if last and offer.turn < last and not self._sizes(f"_data/{offer.turn.run}"):
                 self._delete(path)
+                self._delete_folder(f"_marks/{offer.turn.run}")
+
+    def _marks(self, offer: Offer) -> set[str]:
+        return {path.rpartition("/")[2] for path in self._sizes(f"_marks/{offer.turn.run}")}
+
+    def _mark(self, offer: Offer, name: str) -> set[str]:
+        """Gives all the marks that it has afterwards."""
+        if name not in self._marks(offer):
+            location = f"{self.folder}/_marks/{offer.turn.run}/{name}"
+            self._table.io.new_output(location).create(overwrite=True).close()
+            sync([location])
+        return self._marks(offer)
+
+    def _drop(self, offer: Offer) -> bool:
+        """Keeps all registrations from committing it. False if one may already have."""
+        harmless = {DROPPED, _registration(self._table)}
+        is_free = self._marks(offer) <= harmless and self._mark(offer, DROPPED) <= harmless
+        return is_free and self.read(offer.turn.run) is not None  # Its marks go just after it.
 
     def _delete_unused(self, offer: Offer) -> None:
         files = self._sizes(folder := f"data/{offer.turn.run}").keys()
-        committed = offer.parts if snapshot_of(self._table, offer.turn.run) else []
+        if not files:
+            return
+        committed = offer.parts if snapshot_of(self._table, offer.turn.run) or not self._drop(offer) else []
         unused = files - {part["path"] for part in committed}
         if not unused:
             return
@@ -133,8 +175,7 @@ class Offers:
                 paths = (entry.data_file.file_path for entry in manifest.fetch_manifest_entry(io))
                 unused -= {path[path.rfind(folder + "/") :] for path in paths}
         if unused == files:
-            with suppress(FileNotFoundError):
-                self.files.delete_dir(f"{self._root}/{folder}")
+            self._delete_folder(folder)
         else:
             for path in unused:
                 self._delete(path)
@@ -142,6 +183,10 @@ class Offers:
     def _delete(self, path: str) -> None:
         with suppress(FileNotFoundError):
             self.files.delete_file(f"{self._root}/{path}")
+
+    def _delete_folder(self, folder: str) -> None:
+        with suppress(FileNotFoundError):
+            self.files.delete_dir(f"{self._root}/{folder}")
 
     def _sizes(self, folder: str) -> dict[str, int]:
         found = self.files.get_file_info(

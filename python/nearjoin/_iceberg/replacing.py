@@ -41,8 +41,9 @@ from pyiceberg.typedef import Record
 
 from nearjoin._errors import InputError
 from nearjoin._iceberg.fitting import find_partition, live_manifests, require_result_table, schema_with
+from nearjoin._iceberg.folders import noting_folder
 from nearjoin._iceberg.offers import RUN_NOTE, Offer, turn_property
-from nearjoin._iceberg.syncing import sync
+from nearjoin._iceberg.syncing import sync, sync_metadata_of
 from nearjoin._iceberg.units import changed_units
 from nearjoin._wording import reword
 
@@ -57,6 +58,7 @@ class Replacement:
         self._new_schema = schema_with(table, offer.columns)
         self._schema = table.schema() if self._new_schema is None else self._new_schema
         self._properties = changed_units(table, offer) | {turn_property(label): str(offer.turn)}
+        self._properties |= noting_folder(table, folder)
         self._parent = table.current_snapshot()
         self._parent_id = self._parent.snapshot_id if self._parent else None
         self._id = table.metadata.new_snapshot_id()
@@ -88,6 +90,7 @@ class Replacement:
             update.AssertLastAssignedFieldId(last_assigned_field_id=metadata.last_column_id),
             update.AssertDefaultSpecId(default_spec_id=metadata.default_spec_id),
         )
+        sync_metadata_of(table.catalog)
         table.catalog.commit_table(table, requirements, tuple(updates))
 
     def discard_if_lost(self, now: Table) -> bool:

@@ -2,8 +2,10 @@
 
 import errno
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from pyiceberg.io.pyarrow import PyArrowFileIO
 
@@ -21,6 +23,17 @@ def sync(locations: Iterable[str]) -> None:
             # This user has not made it, or its file system cannot sync folders.
             if not isinstance(error, PermissionError) and error.errno != errno.EINVAL:
                 raise
+
+
+def sync_metadata_of(catalog: Any) -> None:
+    """A catalog with no server writes a table's metadata itself, and has no hook before it points to that."""
+    if hasattr(catalog, "_write_metadata") and "_write_metadata" not in vars(catalog):
+        catalog._write_metadata = partial(_write_and_sync, catalog._write_metadata)
+
+
+def _write_and_sync(write: Callable[..., None], metadata: Any, io: Any, metadata_path: str) -> None:
+    write(metadata, io, metadata_path)
+    sync([metadata_path])
 
 
 def _sync(path: Path) -> None:

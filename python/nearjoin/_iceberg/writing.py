@@ -15,8 +15,9 @@ from pyiceberg.table.snapshots import Snapshot
 
 from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
 from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
+from nearjoin._iceberg.folders import current_folder, earlier_folders, folder_at
 from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
-from nearjoin._iceberg.places import FOLDER_SUFFIX, metadata_of, place
+from nearjoin._iceberg.places import metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
 from nearjoin._iceberg.syncing import sync
 from nearjoin._iceberg.units import columns_with_units
@@ -57,8 +58,9 @@ class IcebergOutput:
             require_result_table(table)
             words = as_arguments({"partition": self._options.get("partition")})
             partition = find_partition(table, [word.removeprefix("--partition=") for word in words])
+            location = self._folder_with_records(table) or current_folder(table)
         try:
-            folder = place(_folder_of(table))
+            folder = place(location)
         except InputError as error:  # Its hint is for an input.
             raise UsageError(error.message) from None
         described = {
@@ -72,7 +74,7 @@ class IcebergOutput:
         """After a job for that partition has failed. Whatever stays is left to the next commit."""
         with suppress(Error), self._catalog_errors():
             table = self._load()
-            _tidy(Offers(table, _folder_of(table), str(label or "")))
+            _tidy(Offers(table, current_folder(table), str(label or "")))
 
     @if_interrupted(
         "the job may have committed; to settle that, wait for it, or repeat the call with its job_id"
@@ -97,10 +99,10 @@ class IcebergOutput:
     def _step(self, report: Report, tries: list[Replacement]) -> tuple[Report, Parts] | None:
         """Finds the job in the table, or tries once to put it there. No reply of the catalog is trusted."""
         table = self._load()
-        if _folder_of(table).rpartition("/")[2] != report["out"].rpartition("/")[2]:
+        if current_folder(table).rpartition("/")[2] != report["out"].rpartition("/")[2]:
             raise UsageError(f"job {report['job_id']} wrote to {report['out']}, and not to {name_of(table)}")
         label = "{key}={value}".format(**report["partition"]) if report["partition"] else ""
-        offers = Offers(table, _folder_of(table), label)
+        offers = Offers(table, folder_at(table, report["out"]), label)
         tries[:] = [each for each in tries if not each.discard_if_lost(table)]
         if snapshot := snapshot_of(table, report["run_id"]):
             with suppress(FileNotFoundError, PermissionError):  # A server may keep its file to itself.
@@ -121,7 +123,7 @@ class IcebergOutput:
                 f"job {report['job_id']} is not in {name_of(table)}: a later job has replaced its rows"
             )
         offer = offers.read(turn.run)
-        missing = offers.missing_part(offer) if offer else offers.location(turn.run)
+        missing = offers.claim(offer) if offer else offers.location(turn.run)
         if offer and not missing:
             tries.append(Replacement(table, offer, offers.folder, label))
             tries[-1].commit()
@@ -132,6 +134,18 @@ class IcebergOutput:
                 "run it again under a new id; the catalog and nearjoin must see one store, "
                 "and orphan files must be kept for longer than a job waits for its commit",
             )
+        return None
+
+    def _folder_with_records(self, table: Table) -> str | None:
+        """A job without a cluster stays in the folder in which it began."""
+        job_id = self._options.get("job_id")
+        for folder in earlier_folders(table) if job_id else ():
+            try:
+                if Offers(table, folder, "").has_records_of(str(job_id)):
+                    return folder
+            except OSError as error:
+                if not _is_lasting(error):  # A place that has been given up must not stop new jobs.
+                    raise
         return None
 
     def _load(self) -> Table:
@@ -152,17 +166,16 @@ class IcebergOutput:
             error.job_id = job_id
             raise
         except Exception as error:  # Each catalog has those of its own client.
-            is_refused = "AWS Error" in str(error) and not PASSING_FAULT.search(str(error))
-            kind = InputError if is_refused or isinstance(error, LASTING_FAULTS) else UnavailableError
+            kind = InputError if _is_lasting(error) else UnavailableError
             action = "commit to" if job_id else "load"
             hint = "the job may have committed; wait for it again, or repeat the call with its job_id"
             message = f"cannot {action} {name_of(self._callers_table)}: {type(error).__name__}: {error}"
             raise kind(message, hint if job_id else "", job_id) from error
 
 
-def _folder_of(table: Table) -> str:
-    """Tables may share a location, as after a rename."""
-    return f"{table.location_provider().data_path}/{table.metadata.table_uuid}{FOLDER_SUFFIX}"
+def _is_lasting(error: Exception) -> bool:
+    is_refused = "AWS Error" in str(error) and not PASSING_FAULT.search(str(error))
+    return is_refused or isinstance(error, LASTING_FAULTS)
 
 
 def _tidy(offers: Offers) -> None:
