@@ -1,16 +1,21 @@
-# A job that has decided to commit cannot end once its table is deleted (open)
+# A job that had decided to commit could not end once its table was deleted
 
 **Found by** an independent test of the fixes to commits.
 
-**How it shows.** The table's log refuses the job's entry, and the operator deletes the whole table. The job says that the
-coordinator cannot see its probe, and it and its `cancel` wait until a table is there again. Other jobs pass.
+**How it showed.** The table's log refused the job's entry, and the operator deleted the whole table. The job and its
+`cancel` waited until a table was there again.
 
-**Cause.** A job that may have written its entry ends only as its table's log says.
+**Cause.** Only the table could say whether the job had committed, and a deleted folder cannot be told from a bare mount
+point.
 
-**Why it is open.** A deleted folder cannot be told from a bare mount point, behind which the job may have committed. Ending it
-could report a failure for rows that readers see.
+**Fix.** On a cluster, each attempt is noted in the job's records too. If none is open, a cancel forbids further ones
+there, and ends the job. A job whose entry was written, or got no answer, still waits for its table: ending it could
+report a cancel for rows that readers see.
 
-**What was tried.** Ending the job on S3, which has no mount points. An independent test then gave a standby the endpoint of another store with
-the same bucket, and it stored a committed job as failed. That is worse than the wait, so the change was undone.
+Ending the job on S3, which has no mount points, was tried before. A standby with the endpoint of another store then
+stored a committed job as failed.
 
-**Test.** `test_a_job_that_decided_to_commit_ends_once_its_folder_is_deleted`, in `tests/known_issues`.
+**Test.** `ACancelEndsADecidedJobWhoseTableIsGoneUnlessItsEntryMayLand`, `NoCancelEndsAPublishedJobWhoseTableIsGone` and
+`test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_deleted`.
+
+**Cost.** One more write and two more looks in each commit on a cluster, and one more folder to delete.

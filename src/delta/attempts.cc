@@ -1,6 +1,7 @@
 #include "delta/attempts.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -31,8 +32,26 @@ bool IsOpen(const Attempt& attempt) {
 
 }  // namespace
 
-void NoteAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t version) {
-  store.Put(std::format("{}/{}/{}{}", url, CompanionFolder(job_id), kAttemptPrefix, version), "");
+std::string NoteOfAttempt(const std::string& url, const std::string& job_id, int64_t version) {
+  return std::format("{}/{}/{}{}", url, CompanionFolder(job_id), kAttemptPrefix, version);
+}
+
+void MakeAttempt(Store& store, const std::string& note, int64_t now_us, const std::function<void()>& write) {
+  std::string own_note;
+  for (auto number = static_cast<uint64_t>(now_us); own_note.empty() || !store.PutIfAbsent(own_note, "");)
+    own_note = std::format("{}-{}", note, number++);
+  try {
+    write();
+  } catch (const Error& error) {
+    try {
+      // Those that may land share one note, or a long outage would leave thousands.
+      if (error.kind() != ErrorKind::kInput && error.kind() != ErrorKind::kUsage) store.Put(note, "");
+      store.Delete(own_note);
+    } catch (const Error& other) {
+      spdlog::debug("the note {} stays: {}", own_note, other.what());
+    }
+    throw;
+  }
 }
 
 int64_t LatestAttempt(std::span<const ObjectInfo> files) {
@@ -40,7 +59,8 @@ int64_t LatestAttempt(std::span<const ObjectInfo> files) {
   for (const ObjectInfo& file : files) {
     const std::string name = file.url.substr(file.url.rfind('/') + 1);
     int64_t version = 0;
-    if (name.starts_with(kAttemptPrefix) && absl::SimpleAtoi(name.substr(kAttemptPrefix.size()), &version))
+    if (name.starts_with(kAttemptPrefix) &&
+        absl::SimpleAtoi(name.substr(0, name.find('-')).substr(kAttemptPrefix.size()), &version))
       latest = std::max(latest, version);
   }
   return latest;

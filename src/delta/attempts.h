@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -13,10 +14,12 @@
 
 namespace nearjoin::delta {
 
-// The version follows.
+// The version follows, and perhaps a dash and the attempt's own number.
 inline constexpr std::string_view kAttemptPrefix = "_writes_version_";
 
-void NoteAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t version);
+std::string NoteOfAttempt(const std::string& url, const std::string& job_id, int64_t version);
+// Notes the attempt, and takes that back if the store turns `write` down, since it can then never land.
+void MakeAttempt(Store& store, const std::string& note, int64_t now_us, const std::function<void()>& write);
 
 // The latest version that is noted among a job's files, or -1.
 int64_t LatestAttempt(std::span<const ObjectInfo> files);

@@ -29,7 +29,7 @@ Kind KindOf(const ObjectInfo& file) {
   static const std::regex data(R"((lists|\d+)[-0-9a-z]*\.pq)");
   static const std::regex companion(
       R"(_manifest\.json|_lists\.bin|_(centroids|(moves|changes)-run-[-0-9a-z]+)\.parquet)");
-  static const std::regex attempt(std::format("{}\\d+", kAttemptPrefix));
+  static const std::regex attempt(std::format(R"({}\d+(-\d+)?)", kAttemptPrefix));
   const std::string name = NameOf(file);
   if (std::regex_match(name, data)) return Kind::kData;
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;

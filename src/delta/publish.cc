@@ -445,9 +445,10 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       PutNotice(store, url);
       SecureLastEntry(store, url, state);
       taken = state.version + 1;
-      if (publication.before_entry) publication.before_entry(taken);
-      if (store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)) &&
-          !MayBeBehindCheckpoint(store, url, taken)) {
+      bool is_written = false;
+      publication.around_entry(
+          taken, [&] { is_written = store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)); });
+      if (is_written && !MayBeBehindCheckpoint(store, url, taken)) {
         // New deletion vectors make an entry several times as large as a checkpoint.
         CheckpointIfDue(store, url, state, entry, publication.now_ms,
                         changes_a_type || HidesRows(publication));

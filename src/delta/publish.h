@@ -63,8 +63,9 @@ struct Publication {
   std::function<NewFile(const ObjectInfo& file, const arrow::Schema& columns, Upload& upload)> convert;
   // Called with each version that the job would replace. It may throw to prevent that.
   std::function<void(const PinnedOutput& table)> before_replacing;
-  // Called just before each write of a log entry, with its version. It may throw to prevent that.
-  std::function<void(int64_t version)> before_entry;
+  // Runs each write of a log entry, given its version. It may throw instead.
+  std::function<void(int64_t version, const std::function<void()>& write)> around_entry =
+      [](int64_t /*version*/, const std::function<void()>& write) { write(); };
 };
 
 // Throws kUsage if the publication would drop or spoil partitions that are not its own.

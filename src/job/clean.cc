@@ -40,7 +40,8 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
     const std::string job_id = path.substr(0, path.find('/'));
     JobFiles& job = jobs[job_id];
     job.modified_ms = std::max(job.modified_ms, file.modified_ms);
-    if (path.starts_with(job_id + "/scratch/") || path.starts_with(job_id + "/progress/"))
+    if (path.starts_with(job_id + "/scratch/") || path.starts_with(job_id + "/progress/") ||
+        path.starts_with(job_id + "/attempts/"))
       job.working.push_back(file);
     if (path.rfind('/') == job_id.size()) job.records.push_back(file);
   }

@@ -13,6 +13,7 @@
 #include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/recorded_attempts.h"
 #include "job/turn.h"
 #include "join/query_sample.h"
 #include "plan/status.h"
@@ -94,7 +95,7 @@ JobStatus Waiting(JobStatus status, const Error& fault) {
 
 Outcome GivenUp(const JobStatus& status, const Error& fault, const CommitOptions& options) {
   Outcome outcome = Failed(status, ToFailure(fault));
-  if (options.gives_up) {
+  if (options.gives_up || options.is_cancelled) {
     outcome.mutable_status()->set_state(JobStatus::CANCELLED);
     outcome.mutable_status()->clear_failure();
   }
@@ -196,7 +197,9 @@ class Committer {
       output_->Withdraw(options_.now_us);
       Settle(FindOnShare(plan_, *output_));
     });
-    facts_.withdrawal = fault ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
+    const bool is_open = fault && !(options_.is_cancelled && facts_.decision == Decision::kCommit &&
+                                    ForbidAttempts(store_, plan_));
+    facts_.withdrawal = is_open ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
     facts_.may_land.reset();
     if (!output_fault_) output_fault_ = fault;
   }

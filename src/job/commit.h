@@ -50,6 +50,8 @@ struct CommitOptions {
   bool may_lack_inputs = false;
   // An earlier try could not withdraw the job. Records that lie in the output may be out of sight with it.
   bool may_have_landed = false;
+  // On the last try, such a job no longer waits for an output that is gone, unless it may be published there.
+  bool is_cancelled = false;
 };
 
 // What is settled about a job that may have run before: its stored outcome or, if that is lost, the word of

@@ -17,6 +17,7 @@
 #include "job/input_notes.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/recorded_attempts.h"
 #include "join/result.h"
 #include "plan/status.h"
 #include "store/access.h"
@@ -64,8 +65,7 @@ class FileOutput : public Output {
         pool_(store_pool) {}
 
   Pinned Pin() override {
-    if (std::error_code unseen;
-        !store_.List(url_).empty() || (!IsS3(url_) && std::filesystem::is_directory(url_, unseen))) {
+    if (!store_.List(url_).empty() || IsFolder(url_)) {
       throw Error(ErrorKind::kUsage, std::format("{} is a folder", url_),
                   "an --out that ends in .parquet is written as one file; a Delta table needs another name");
     }
@@ -212,7 +212,7 @@ class FileOutput : public Output {
     store_.Put(note, replaced + replaced);
     try {
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-      upload.Finish();
+      AttemptOnRecord(store_, plan_, now_us, [&] { upload.Finish(); });
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kUnavailable) store_.Delete(note);
       throw;
@@ -223,17 +223,15 @@ class FileOutput : public Output {
   // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
   void RequireRoom(const Outcome& outcome, const Error& fault) const {
     const uint64_t bytes = BytesOf(outcome);
-    if (IsS3(url_)) return;
-    std::error_code error;
-    const auto room = std::filesystem::space(std::filesystem::path(FollowLinks(url_)).parent_path(), error);
-    if (error || room.capacity == 0 || room.available >= bytes) return;
+    const auto room = RoomOnDiskOf(std::filesystem::path(FollowLinks(url_)).parent_path());
+    if (!room || room->available >= bytes) return;
     // An earlier release wrote its parts beside the link, which may be on another disk.
-    const bool has_parts = !plan_.side_folder().empty() || !std::filesystem::is_symlink(url_, error);
+    const bool has_parts = !plan_.side_folder().empty() || !IsLink(url_);
     const uint64_t taken = (has_parts ? bytes : 0) + store_.Stat(url_).value_or(ObjectInfo()).size;
     throw Error(
-        KeepsRecords() && room.capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
+        KeepsRecords() && room->capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
         std::format("{}; the file needs {} MiB beside its parts, and its disk of {} MiB has {} MiB free",
-                    fault.what(), DivideUp(bytes, kMiB), room.capacity / kMiB, room.available / kMiB),
+                    fault.what(), DivideUp(bytes, kMiB), room->capacity / kMiB, room->available / kMiB),
         "give it room for the result twice, or write a Delta table, which needs it once");
   }
 

@@ -284,6 +284,7 @@ void Ledger::Retire(const std::string& job_id) const {
 void Ledger::DeleteWorkingFiles(const std::string& job_id) const {
   store_.DeleteFolder(JobFile(state_url_, job_id, kProgress));
   store_.DeleteFolder(JobFile(state_url_, job_id, kWorkingFolder));
+  store_.DeleteFolder(JobFile(state_url_, job_id, kAttemptsFolder));
 }
 
 void Ledger::DeleteLateFiles(const std::string& job_id) const {

@@ -12,6 +12,8 @@
 
 namespace nearjoin {
 
+inline constexpr const char* kAttemptsFolder = "attempts";  // See job/recorded_attempts.h.
+
 // Every method may be repeated, and may race with any other on any node.
 class Ledger {
  public:

@@ -17,6 +17,7 @@
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/output.h"
+#include "job/recorded_attempts.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
@@ -104,15 +105,19 @@ class TableOutput : public Output {
       return delta::NewFile{.size = bytes, .rows = rows};
     };
     publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
-    publication.before_entry = [&](int64_t version) {
+    publication.around_entry = [&](int64_t version, const std::function<void()>& write) {
       // The decision may be old, and another tool's vacuum may have come since.
       if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty()) {
         throw Error(ErrorKind::kInput,
                     std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
                     "run the job again, and give VACUUM a retention that is longer than any job");
       }
-      delta::NoteAttempt(store_, url_, RunIdOf(plan_), version);
-      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+      delta::MakeAttempt(store_, delta::NoteOfAttempt(url_, RunIdOf(plan_), version), now_us, [&] {
+        AttemptOnRecord(store_, plan_, now_us, [&] {
+          if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+          write();
+        });
+      });
     };
     if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
       RequireOnShare(store_, plan_, [&] {

@@ -1,7 +1,6 @@
 #include "plan/file_room.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <format>
 #include <map>
 #include <ranges>
@@ -26,9 +25,8 @@ void RequireDiskForFile(Store& store, const Plan& plan, const Part& unwritten) {
   const JobSpec& spec = plan.spec();
   // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
   if (!spec.single_file() || IsS3(spec.out()) || plan.state_url() == LocalStateUrl(spec)) return;
-  std::error_code error;
-  const auto room = std::filesystem::space(FollowLinks(PartRoot(plan)), error);
-  if (error || room.capacity == 0 || room.available >= unwritten.size()) return;
+  const auto room = RoomOnDiskOf(PartRoot(plan));
+  if (!room || room->available >= unwritten.size()) return;
 
   // Every part stays until the job ends. The file takes a block's rows once, however often they were written.
   uint64_t needed = unwritten.size();
@@ -40,15 +38,15 @@ void RequireDiskForFile(Store& store, const Plan& plan, const Part& unwritten) {
     if (plan.revision() == 0) largest[BlockOf(part.url)] = std::max(largest[BlockOf(part.url)], part.size);
   }
   // A link may lead to another disk.
-  if (!std::filesystem::is_symlink(spec.out(), error)) {
+  if (!IsLink(spec.out())) {
     needed += store.Stat(spec.out()).value_or(ObjectInfo()).size;
     for (const uint64_t bytes : largest | std::views::values) needed += bytes;
   }
-  if (needed <= room.capacity) return;
+  if (needed <= room->capacity) return;
   // All workers must say the same, or the error would seem to be their own.
   throw Error(ErrorKind::kInput,
               std::format("{} and its parts need more room than its disk of {} MiB has", spec.out(),
-                          room.capacity / kMiB),
+                          room->capacity / kMiB),
               "give it room for the result twice, or write a Delta table, which needs it once");
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
+#include "store/deadline.h"
 
 namespace nearjoin {
 namespace {
@@ -67,6 +69,7 @@ bool ReadPiece(const fs::path& path, const Cache::Piece& piece, std::span<const 
     for (uint64_t start = offset / kBlockBytes * kBlockBytes; start < end;) {
       records.resize(StoredBytes(std::min(kBytesPerCall, end - start)));
       if (!read_at(StoredBytes(start % Cache::kPieceBytes))) return false;
+      const auto held = deadline::HoldCaller();
       for (size_t at = 0; at < records.size(); at += kRecordBytes, start += kBlockBytes) {
         const std::string_view block = std::string_view(records).substr(at + kSumBytes, kBlockBytes);
         const uint64_t sum = SumOf(seed, start, block);
@@ -88,12 +91,14 @@ bool WritePiece(const fs::path& path, const Cache::Piece& piece, std::string_vie
   const uint64_t seed = SeedOf(piece.object, std::max<uint64_t>(piece.object.size, bytes.size()));
   std::string records;
   for (uint64_t start = 0; start < bytes.size(); records.clear()) {
+    auto held = deadline::HoldCaller();
     for (const uint64_t end = std::min(start + kBytesPerCall, bytes.size()); start < end;
          start += kBlockBytes) {
       const std::string_view block = bytes.substr(start, kBlockBytes);
       const uint64_t sum = SumOf(seed, piece.number * Cache::kPieceBytes + start, block);
       records.append(reinterpret_cast<const char*>(&sum), kSumBytes).append(block);
     }
+    held = {};
     if (posix::WriteSome(file, records) != std::ssize(records)) return false;
   }
   return true;
@@ -145,6 +150,7 @@ uint32_t Cache::MarkOf(const std::string& url) { return Hash(url); }
 
 std::vector<uint32_t> Cache::Marks() const {
   const std::scoped_lock lock(mutex_);
+  if (IsSilent()) return {};
   const auto marks = pieces_of_mark_ | std::views::keys;
   return {marks.begin(), marks.end()};
 }
@@ -159,19 +165,22 @@ Cache::Use Cache::Begin(const std::string& table_url, std::span<const std::strin
 
 bool Cache::Has(const Use& use, const Piece& piece) const {
   const std::scoped_lock lock(mutex_);
-  return entries_.contains(KeyOf(use, piece));
+  return !IsSilent() && entries_.contains(KeyOf(use, piece));
 }
 
 Cache::Found Cache::Read(const Use& use, const Piece& piece, std::span<const Excerpts::Range> ranges) {
   const Key key = KeyOf(use, piece);
   Entry entry{};
-  if (const std::scoped_lock lock(mutex_); entries_.contains(key)) {
+  if (const std::scoped_lock lock(mutex_); !IsSilent() && entries_.contains(key)) {
     entry = entries_.at(key);
     Remember(key, entry.bytes, entry.written);
   }
   if (entry.written == 0) return Found::kNothing;
-  if (ReadPiece(PathOf(key), piece, ranges))
-    return entry.written < use.began ? Found::kOfEarlierUse : Found::kOfThisUse;
+  const auto read = [path = PathOf(key), object = piece.object, number = piece.number,
+                     wanted = std::vector(ranges.begin(), ranges.end())] {
+    return ReadPiece(path, {object, number}, wanted);
+  };
+  if (AskDisk(read)) return entry.written < use.began ? Found::kOfEarlierUse : Found::kOfThisUse;
   Discard(key);
   return Found::kNothing;
 }
@@ -197,14 +206,18 @@ void Cache::Offer(const Use& use, const Piece& piece, std::string_view bytes, bo
   const Key key = KeyOf(use, piece);
   const uint64_t size = StoredBytes(bytes.size());
   std::unique_lock lock(mutex_);
-  if (entries_.contains(key) || size > most_bytes_) return;
-  const std::vector<Key> displaced = MakeRoom(size, use.began);
+  if (IsSilent() || entries_.contains(key) || size > most_bytes_) return;
+  std::vector<Key> displaced = MakeRoom(size, use.began);
+  std::ranges::copy(std::exchange(undeleted_, {}), std::back_inserter(displaced));
   const bool fits = bytes_ + size <= most_bytes_;
   if (fits) Remember(key, size, 0);
   lock.unlock();
   Delete(displaced);
   if (!fits) return;
-  if (WritePiece(PathOf(key), piece, bytes)) {
+  const auto write = [path = PathOf(key), object = piece.object, number = piece.number, bytes] {
+    return WritePiece(path, {object, number}, bytes);
+  };
+  if (AskDisk(write)) {
     const std::scoped_lock again(mutex_);
     if (entries_.contains(key)) return Remember(key, size, is_from_cache ? 1 : clock_);
   }
@@ -232,8 +245,25 @@ void Cache::Discard(const Key& key) {
   Forget(key);
 }
 
-void Cache::Delete(std::span<const Key> keys) const {
-  for (const Key& key : keys) unlink(PathOf(key).c_str());
+void Cache::Delete(std::span<const Key> keys) {
+  for (const Key& key : keys) {
+    if (AskDisk([path = PathOf(key)] { return unlink(path.c_str()), true; })) continue;
+    const std::scoped_lock lock(mutex_);
+    undeleted_.insert(key);
+  }
+}
+
+bool Cache::AskDisk(std::function<bool()> call) {
+  if (const std::scoped_lock lock(mutex_); IsSilent()) return false;
+  const auto shared = std::make_shared<const std::function<bool()>>(std::move(call));
+  try {
+    return WithDeadline(folder_, [shared] { return (*shared)(); });
+  } catch (const Error& error) {
+    const std::scoped_lock lock(mutex_);
+    if (!IsSilent()) spdlog::warn("going on without the cache: {}", error.what());
+    unanswered_ = shared;
+    return false;
+  }
 }
 
 void Cache::Remember(const Key& key, uint64_t bytes, uint64_t written) {

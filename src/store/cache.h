@@ -1,15 +1,18 @@
 // A worker's lasting, bounded copy of pieces of the store's files. Any thread may use it.
 //
 // Every block is checked against its file's URL, version and size when it is read, and nothing is synced. So
-// whatever happens to the folder costs only time.
+// whatever happens to the folder costs only time. A disk that misses a deadline gets no calls until it
+// answers.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -72,9 +75,12 @@ class Cache {
   void FindPieces();
   void DropPieces(uint64_t table, const std::function<bool(const Key&)>& is_dropped);
   void Discard(const Key& key);
-  void Delete(std::span<const Key> keys) const;
+  void Delete(std::span<const Key> keys);
+  // False if the disk is silent. The call may outlive its caller, as store/deadline.h says.
+  bool AskDisk(std::function<bool()> call);
 
   // These need the lock.
+  bool IsSilent() const { return !unanswered_.expired(); }
   void Remember(const Key& key, uint64_t bytes, uint64_t written);
   void Forget(const Key& key);
   std::vector<Key> MakeRoom(uint64_t bytes, uint64_t used_before);
@@ -87,6 +93,8 @@ class Cache {
   std::map<Key, Entry> entries_;
   std::map<uint64_t, Key> by_use_;
   std::map<uint32_t, uint32_t> pieces_of_mark_;
+  std::weak_ptr<const void> unanswered_;  // The latest call that was given up, until it returns.
+  std::set<Key> undeleted_;               // Their files go before another is written.
   uint64_t bytes_ = 0;
   uint64_t clock_ = 1;
 };

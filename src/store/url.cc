@@ -71,6 +71,30 @@ std::string FollowLinks(const std::string& url) {
   });
 }
 
+bool IsLink(const std::string& url) {
+  return !IsS3(url) && WithDeadline(url, [url] {
+    std::error_code unseen;
+    return fs::is_symlink(url, unseen);
+  });
+}
+
+bool IsFolder(const std::string& url) {
+  return !IsS3(url) && WithDeadline(url, [url] {
+    std::error_code unseen;
+    return fs::is_directory(url, unseen);
+  });
+}
+
+std::optional<DiskRoom> RoomOnDiskOf(const std::string& url) {
+  if (IsS3(url)) return std::nullopt;
+  return WithDeadline(url, [url]() -> std::optional<DiskRoom> {
+    std::error_code error;
+    const fs::space_info room = fs::space(url, error);
+    if (error || room.capacity == 0) return std::nullopt;
+    return DiskRoom{room.capacity, room.available};
+  });
+}
+
 bool IsLinkToNothing(const std::string& url) {
   return !IsS3(url) && WithDeadline(url, [url] {
     std::error_code error;
@@ -98,15 +122,17 @@ std::optional<std::string> SpellThrough(const std::string& folder, const std::st
   if (IsS3(folder) || IsS3(url)) return std::nullopt;
   const std::string target = FollowLinks(url);
   const std::string real_folder = FollowLinks(folder);
-  std::error_code unreadable;
-  for (fs::path above = target; above.has_relative_path(); above = above.parent_path()) {
-    // A hard link to a file is no matter, since a file is replaced and never changed.
-    if (above == real_folder ||
-        (fs::equivalent(above, folder, unreadable) && fs::is_directory(above, unreadable)))
-      return folder + target.substr(above.native().size());
-    ThrowIfPassing(url, unreadable);
-  }
-  return std::nullopt;
+  return WithDeadline(url, [=]() -> std::optional<std::string> {
+    std::error_code unreadable;
+    for (fs::path above = target; above.has_relative_path(); above = above.parent_path()) {
+      // A hard link to a file is no matter, since a file is replaced and never changed.
+      if (above == real_folder ||
+          (fs::equivalent(above, folder, unreadable) && fs::is_directory(above, unreadable)))
+        return folder + target.substr(above.native().size());
+      ThrowIfPassing(url, unreadable);
+    }
+    return std::nullopt;
+  });
 }
 
 bool HasScheme(std::string_view text) {

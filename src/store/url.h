@@ -1,6 +1,7 @@
 // Takes store URLs apart.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,6 +18,15 @@ bool IsWithin(std::string_view url, std::string_view folder);
 // Where `url` leads by way of symbolic links. Empty if the path cannot be followed. A passing fault throws.
 std::string FollowLinks(const std::string& url);
 
+struct DiskRoom {
+  uint64_t capacity;
+  uint64_t available;
+};
+// Empty if that cannot be told.
+std::optional<DiskRoom> RoomOnDiskOf(const std::string& url);
+
+bool IsFolder(const std::string& url);  // Of a file system.
+bool IsLink(const std::string& url);
 bool IsLinkToNothing(const std::string& url);
 // Throws kInput for such a link, since what it led to may be on a share that is gone.
 void RequireNoLinkToNothing(const std::string& url);

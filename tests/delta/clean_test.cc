@@ -169,7 +169,7 @@ TEST(Clean, AJobThatHasEndedKeepsItsFilesWhileItsEntryMayLand) {
   PublishAt(store, 100, "a");
   store.Put(ProbeOf("late"), "");
   Job(store, "late", 1, 1);
-  NoteAttempt(store, kTable, "late", 1);
+  store.Put(NoteOfAttempt(kTable, "late", 1), "");
   const CleanOptions options{.now_ms = 1000, .has_ended = [](auto&&...) { return -1; }};
   Pool pool;
   DeleteLeftovers(store, kTable, "late", 0, pool);

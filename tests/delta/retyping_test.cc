@@ -77,8 +77,9 @@ class Retypings : public testing::Test {
 
 TEST_F(Retypings, AJobThatLosesEachRaceConvertsItsFilesOnce) {
   Publication job = Night("a", arrow::int32());
-  job.before_entry = [&](int64_t version) {
+  job.around_entry = [&](int64_t version, const std::function<void()>& write) {
     if (version < 3) Publish(store, kTable, Night("b" + std::to_string(version), arrow::int64()));
+    write();
   };
   EXPECT_EQ(Publish(store, kTable, job), 3);
   EXPECT_EQ(conversions, 2);

@@ -123,7 +123,7 @@ TEST_F(Strays, SuchAJobThatIsSupersededLeavesASoundTable) {
   const Publication paused = Night("a");
   store.puts_before_hook = 0;
   store.hook = [&] {
-    NoteAttempt(store, kTable, "a", 0);
+    store.Put(NoteOfAttempt(kTable, "a", 0), "");
     Publication rerun = Night("rerun");
     rerun.partition_value = "a";
     ++rerun.submitted_us;
@@ -160,7 +160,7 @@ TEST_F(Strays, NoCommitIsLostInARace) {
 }
 
 TEST_F(Strays, OneThatTakesAJobsVersionClosesItsAttempt) {
-  NoteAttempt(store, kTable, "b", 1);
+  store.Put(NoteOfAttempt(kTable, "b", 1), "");
   EXPECT_TRUE(HasOpenAttempt(store, kTable, "b"));
   Land(1);
   EXPECT_FALSE(HasOpenAttempt(store, kTable, "b"));

@@ -135,6 +135,11 @@ def leaving_share(folder):
     return _preloading("leaving_share.cc", f"{folder}/leaving.so")
 
 
+def hanging_disk(folder, switch):
+    """An environment, in which opening a file in the folder hangs while `switch` exists."""
+    return _preloading("hanging_disk.cc", f"{switch}.so", f'-DFOLDER="{folder}"', f'-DSWITCH="{switch}"')
+
+
 def pausing_after(pattern, folder):
     """An environment, in which the first process to store a file whose path fits the pattern pauses."""
     settings = f'-DPATTERN="{pattern}"', f'-DMARK="{folder}/paused"'

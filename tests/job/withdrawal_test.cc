@@ -31,9 +31,9 @@ class UnreliableStore : public MemoryStore {
       DeleteFolder(url.substr(0, url.find("/_delta_log")));
     if (!refuses_entries || url.find(delta::kLogFolder) == std::string::npos)
       return MemoryStore::PutIfAbsent(url, bytes);
-    if (!land)
-      land = [this, url, entry = std::string(bytes)] { return MemoryStore::PutIfAbsent(url, entry); };
-    throw Error(ErrorKind::kInput, "access denied");
+    if (land || !delays_first_entry) throw Error(ErrorKind::kInput, "access denied");
+    land = [this, url, entry = std::string(bytes)] { return MemoryStore::PutIfAbsent(url, entry); };
+    throw Error(ErrorKind::kUnavailable, "no answer");
   }
   void Delete(const std::string& url) override {
     if (deletes_left-- == 0) throw Error(ErrorKind::kUnavailable, "killed");
@@ -58,6 +58,7 @@ class UnreliableStore : public MemoryStore {
   bool output_is_full = false;
   bool unmounts_at_entry = false;
   bool refuses_entries = false;
+  bool delays_first_entry = true;
   std::function<bool()> land;  // The first entry or upload that was refused, which is still on its way.
   int deletes_left = -1;
 };
@@ -158,6 +159,7 @@ TEST_F(WithdrawalTest, ARecordOfFailureDeletesNoFileOfAVersion) {
 TEST_F(WithdrawalTest, AJobWhoseEntryMayLandDoesNotEnd) {
   const Plan plan = Submit("job");
   store.refuses_entries = true;
+  EXPECT_THROW(Propose(plan, JobStatus::COMMITTED), Error);
   EXPECT_THAT(Propose(plan, JobStatus::COMMITTED).store_fault(), HasSubstr("access denied"));
   LoseDecision("job");
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::RUNNING);
@@ -168,10 +170,21 @@ TEST_F(WithdrawalTest, AJobWhoseEntryMayLandDoesNotEnd) {
   EXPECT_TRUE(TableIsWhole());
 }
 
+TEST_F(WithdrawalTest, AJobFailsOnItsLastTryIfEachOfItsEntriesWasDenied) {
+  const Plan plan = Submit("job");
+  store.refuses_entries = true;
+  store.delays_first_entry = false;
+  EXPECT_EQ(Propose(plan, JobStatus::COMMITTED, {.is_last_try = false}).state(), JobStatus::RUNNING);
+  EXPECT_THAT(Propose(plan, JobStatus::COMMITTED).failure().message(), HasSubstr("access denied"));
+  store.refuses_entries = false;
+  EXPECT_EQ(Propose(plan, JobStatus::COMMITTED).state(), JobStatus::FAILED);
+  EXPECT_EQ(End(Submit("next"), JobStatus::COMMITTED).report().version(), 1);
+}
+
 TEST_F(WithdrawalTest, AJobThatLostAPartFailsAndItsLateEntryCannotLand) {
   const Plan plan = Submit("job");
   store.refuses_entries = true;
-  Propose(plan, JobStatus::COMMITTED);
+  EXPECT_THROW(Propose(plan, JobStatus::COMMITTED), Error);
   store.refuses_entries = false;
   store.Delete(PartUrl(plan));
   EXPECT_THAT(End(plan, JobStatus::COMMITTED).failure().message(),
@@ -189,6 +202,34 @@ TEST_F(WithdrawalTest, ADecidedJobDoesNotFailWhereItsTableCannotBeSeen) {
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::RUNNING);
   End(Submit("next"), JobStatus::COMMITTED);
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::FAILED);
+}
+
+TEST_F(WithdrawalTest, ACancelEndsADecidedJobWhoseTableIsGoneUnlessItsEntryMayLand) {
+  for (const bool may_land : {false, true}) {
+    const Plan plan = Submit(may_land ? "delayed" : "denied");
+    store.refuses_entries = true;
+    store.delays_first_entry = may_land;
+    if (may_land) {
+      EXPECT_THROW(Propose(plan, JobStatus::COMMITTED), Error);
+    }
+    Propose(plan, JobStatus::COMMITTED, {.is_last_try = false});
+    store.refuses_entries = false;
+    std::map<std::string, std::string> share;
+    for (const ObjectInfo& file : store.List("/out")) share[file.url] = *store.Get(file.url);
+    store.DeleteFolder("/out");
+    EXPECT_EQ(Propose(plan, JobStatus::COMMITTED).state(), JobStatus::RUNNING);
+    EXPECT_EQ(Propose(plan, JobStatus::COMMITTED, {.is_cancelled = true}).state(),
+              may_land ? JobStatus::RUNNING : JobStatus::CANCELLED);
+    for (const auto& [url, bytes] : share) store.Put(url, bytes);
+    EXPECT_EQ(End(plan, JobStatus::COMMITTED).state() == JobStatus::COMMITTED, may_land);
+  }
+}
+
+TEST_F(WithdrawalTest, NoCancelEndsAPublishedJobWhoseTableIsGone) {
+  const Plan plan = Submit("job");
+  Propose(plan, JobStatus::COMMITTED);
+  store.DeleteFolder("/out");
+  EXPECT_EQ(Propose(plan, JobStatus::CANCELLED, {.is_cancelled = true}).state(), JobStatus::RUNNING);
 }
 
 TEST_F(WithdrawalTest, AnEntryOnABareMountPointIsNoCommit) {

@@ -84,6 +84,12 @@ size_t Crew::CountOut() const {
   return std::ranges::count_if(Given() | std::views::keys, std::bind_front(&Crew::IsOut, this));
 }
 
+size_t Crew::CountBarred() const {
+  return std::ranges::count_if(Given() | std::views::keys, [&](const Address& worker) {
+    return HasFailed(worker) || (IsOut(worker) && records_.at(worker).is_barred);
+  });
+}
+
 bool Crew::IsShort() const {
   const auto is_no_help = [&](const Address& worker) { return HasFailed(worker) || OnlyServes(worker); };
   if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, is_no_help))
@@ -139,7 +145,7 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
                           !Fits(member.latest, plan_));
     if (!records_.at(worker).is_barred) able.push_back(worker);
   }
-  ailing_ = health_.Review(patients, now, store_works);
+  ailing_ = health_.Review(patients, roster_.alive(), now, store_works);
   for (const auto& [worker, cause] : ailing_) {
     if (!records_.at(worker).is_barred && !OnlyServes(worker)) Name(worker, cause);
   }
@@ -164,7 +170,17 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   std::ranges::set_difference(chosen, members_, std::back_inserter(changes.joined));
   std::ranges::set_difference(members_, chosen, std::back_inserter(changes.left));
   members_ = std::move(chosen);
+  WeighOthers(now);
   return changes;
+}
+
+void Crew::WeighOthers(double now) {
+  if (members_.size() >= Fewest()) others_ = {};
+  if (members_.size() >= Fewest() || now < others_.known_until) return;
+  const std::vector<Machine> others =
+      roster_.Machines([&](const Address& worker) { return !HasFailed(worker); });
+  if (others.size() < roster_.alive())
+    others_ = {!CanRunOn(plan_, others) && CanBePlannedFor(plan_, others), now + kShortageSeconds};
 }
 
 // If the job needs only some of the workers, it prefers those that already hold its work or its stripes.
@@ -210,36 +226,41 @@ std::optional<Failure> Crew::Verdict(double now) const {
   std::vector<const Record*> failed;
   std::map<std::string_view, size_t> alike;
   // A process that comes back under a new address is not another machine.
-  for (const auto& [worker, member] : Given()) {
+  for (const auto& [worker, member] : roster_.members()) {
+    if (!member.alive) continue;
     fitting += Fits(member.latest, plan_) ? 1 : 0;
-    if (!records_.contains(worker)) continue;
-    if (const Record& record = records_.at(worker); record.failure) {
-      failed.push_back(&record);
-      ++alike[record.failure->message()];
-    } else {
+    const auto record = records_.find(worker);
+    if (record == records_.end() || record->second.incarnation != member.latest.incarnation()) continue;
+    if (record->second.failure) {
+      failed.push_back(&record->second);
+      ++alike[record->second.failure->message()];
+    } else if (is_given_(worker)) {
       working += IsWorking(worker) ? 1 : 0;
-      some_can_try |= !record.is_barred && member.latest.trouble_seconds() <= kTroubleSeconds;
+      some_can_try |= !record->second.is_barred && member.latest.trouble_seconds() <= kTroubleSeconds;
     }
   }
   if (failed.empty()) return std::nullopt;
   // A small crew may have just the bad workers, and the sound ones may just have been lost.
-  const size_t fleet = roster_.lately_alive();
-  const size_t few = FewOf(std::max<size_t>({2, planned(), fleet}));
+  const size_t fleet = std::max<size_t>(roster_.lately_alive(), roster_.expected());
+  const size_t few = FewOf(std::max<size_t>({2, planned(), roster_.lately_alive()}));
+  // Those that have long been away may only pause, though nobody waits for them.
+  const size_t bearable = std::max(few, fleet / 4);
   // The few bad workers may all say the same, while the others each name another file of the job.
   const auto likelihood = [&](const Record* record) {
     const size_t count = alike[record->failure->message()];
     return std::tuple(count > few, record->failed_step.has_value(), count);
   };
   const Failure& likeliest = *std::ranges::max(failed, {}, likelihood)->failure;
-  if (alike[likeliest.message()] > few) return likeliest;
+  if (alike[likeliest.message()] > bearable) return likeliest;
 
   // The job is also stuck if too few remain. But those that are away or left first get the time to tell which
   // error is the job's, or to have a plan of their own.
   const bool are_few = failed.size() <= few;
   const size_t left = are_few ? std::max<size_t>(fitting, planned()) - failed.size() : working;
-  const bool some_may_tell =
-      fitting < planned() || (are_few && failed.size() < fleet) || (alike.size() > 1 && some_can_try);
+  const bool some_may_tell = fitting < planned() || (failed.size() <= bearable && failed.size() < fleet) ||
+                             (alike.size() > 1 && some_can_try);
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
+  if (failed.size() <= bearable && others_.await_a_plan) return std::nullopt;
   if (left >= Fewest() || (some_may_tell && now - failed_at < kLongTroubleSeconds)) return std::nullopt;
   return likeliest;
 }

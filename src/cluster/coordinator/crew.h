@@ -54,6 +54,10 @@ class Crew {
   // It is barred or ailing. The count is of those that the job is given.
   bool IsOut(const Address& worker) const;
   size_t CountOut() const;
+  size_t CountBarred() const;
+  bool HasSatOut(const Address& worker) const {
+    return records_.contains(worker) && !records_.at(worker).cause.empty();
+  }
   // Whether the members are too few to finish the job.
   bool IsShort() const;
   // The living workers that have neither failed nor are in trouble, however small they are.
@@ -117,6 +121,7 @@ class Crew {
     return !plan_.layout().homes().empty() && !HeartbeatOf(worker).loads_from_store();
   }
   bool CanStillServe(const Address& worker) const;
+  void WeighOthers(double now);
   void Recall(size_t wanted);
   std::set<Address> Choose(const std::vector<Address>& able) const;
 
@@ -128,6 +133,12 @@ class Crew {
   Health health_;
   std::map<Address, std::string> ailing_;
   Address witness_;
+  // Those that have not failed. Asking the planner is dear.
+  struct Others {
+    bool await_a_plan = false;
+    double known_until = 0;
+  };
+  Others others_;
   std::set<Address> members_;
   std::set<Address> only_serving_;
 };

@@ -48,11 +48,9 @@ std::string Crews::HolderOf(const Address& worker, const Heartbeat& latest) cons
 
 int64_t Crews::PriorityOf(const QueuedJob& job) const {
   if (job.has_crew()) return seats_.at(job.id()).priority;
-  if (job.stage == kResting && job.rest_seconds > 0) return kLastOfAll;
-  int64_t priority = job.plan->schedule().priority();
-  if (job.stage != kResting) return priority;
-  for (const Seat& seat : seats_ | std::views::values) priority = std::min(priority, seat.priority);
-  return priority;
+  const bool lacks_workers = job.shortage && !CanRunOn(*job.plan, roster_.Machines());
+  if (job.stage == kResting && (job.rest.goes_last() || lacks_workers)) return kLastOfAll;
+  return job.plan->schedule().priority();
 }
 
 Claim Crews::ClaimOf(const QueuedJob& job) const {
@@ -78,7 +76,7 @@ std::vector<Crews::Candidate> Crews::Rank(double now) const {
   }
   std::vector<Candidate> line;
   for (const auto& [job_id, job] : queue_.jobs()) {
-    if (job.is_ending() || (job.stage == kResting && now - job.tried_at < kStuckRetrySeconds)) continue;
+    if (job.is_ending() || (job.stage == kResting && now - job.rest.began() < kStuckRetrySeconds)) continue;
     if (!job.has_crew() && queue_.AwaitsWorkers(job)) continue;
     Claim& claim = line.emplace_back(&job, ClaimOf(job)).claim;
     if (job.has_crew() || held.contains(job_id)) claim.held = held[job_id];
@@ -87,7 +85,7 @@ std::vector<Crews::Candidate> Crews::Rank(double now) const {
     const auto& [job, claim] = each;
     return std::tuple(-claim.priority, job->has_crew() ? seats_.at(job->id()).number : seats_taken_,
                       -static_cast<int64_t>(claim.held.value_or(0)),
-                      claim.priority == kLastOfAll ? job->tried_at : 0, job->place());
+                      claim.priority == kLastOfAll ? job->rest.began() : 0, job->place());
   });
   return line;
 }
@@ -176,7 +174,7 @@ void Crews::Place(std::span<const Candidate> line, std::span<const size_t> share
   if (line.empty()) return;
   std::map<std::string, size_t> ranks;
   for (const Candidate& each : line) ranks.emplace(each.job->id(), ranks.size());
-  std::vector<std::pair<const Address*, const Heartbeat*>> workers;
+  std::vector<Worker> workers;
   std::vector<Post> posts;
   for (const auto& [worker, member] : roster_.members()) {
     if (!member.alive) continue;
@@ -191,6 +189,7 @@ void Crews::Place(std::span<const Candidate> line, std::span<const size_t> share
   FillShares(shares, posts, [&](size_t rank, size_t worker) {
     return Suitability(*line[rank].job->plan, *workers[worker].second);
   });
+  for (size_t rank = 0; rank < line.size(); ++rank) Exchange(line, rank, workers, posts);
   for (size_t worker = 0; worker < workers.size(); ++worker) {
     const std::string& job_id = line[*posts[worker].claim].job->id();
     Placing& placing = placings_[*workers[worker].first];
@@ -200,10 +199,35 @@ void Crews::Place(std::span<const Candidate> line, std::span<const size_t> share
   }
 }
 
+// A job that can get no more workers, and has too few sound ones, gives a bad one for a sound one.
+void Crews::Exchange(std::span<const Candidate> line, size_t rank, std::span<const Worker> workers,
+                     std::span<Post> posts) const {
+  const auto& [job, claim] = line[rank];
+  if (claim.useless == 0 || SchedulerOf(*job) == nullptr) return;
+  const Crew& crew = SchedulerOf(*job)->crew();
+  const auto cost = [&](size_t worker) {
+    return std::pair(crew.HasSatOut(*workers[worker].first), posts[worker].stake);
+  };
+  std::optional<size_t> bad, sound;
+  size_t usable = 0;
+  size_t tried = 0;
+  for (size_t worker = 0; worker < workers.size(); ++worker) {
+    const auto& [address, latest] = workers[worker];
+    tried += crew.HasSatOut(*address) ? 1 : 0;
+    if (posts[worker].claim == rank) {
+      crew.IsOut(*address) ? void(bad = worker) : void(++usable);
+    } else if (line[*posts[worker].claim].claim.priority <= claim.priority && !crew.IsOut(*address) &&
+               Suitability(*job->plan, *latest) > 0 && (!sound || cost(worker) < cost(*sound))) {
+      sound = worker;
+    }
+  }
+  if (bad && sound && usable < claim.fewest && tried <= kMostUselessLoans)
+    std::swap(posts[*bad].claim, posts[*sound].claim);
+}
+
 bool Crews::IsInTheWay(const QueuedJob& job, double now) const {
   return std::ranges::any_of(queue_.jobs() | std::views::values, [&](const QueuedJob& other) {
-    const bool has_just_tried =
-        other.stage == kResting && now - other.tried_at < other.patience * kBehindSeconds;
+    const bool has_just_tried = other.stage == kResting && other.rest.HasJustTried(now);
     if (&other == &job || other.shortage || has_just_tried) return false;
     return wanting_.contains(other.id()) || (!job.is_held_up && other.stage == kQueued &&
                                              !queue_.AwaitsWorkers(other) && RowsOf(other) == RowsOf(job));

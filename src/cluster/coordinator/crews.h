@@ -47,6 +47,7 @@ class Crews {
     const QueuedJob* job = nullptr;
     Claim claim;
   };
+  using Worker = std::pair<const Address*, const Heartbeat*>;
 
   std::vector<Candidate> Rank(double now) const;
   // Leaves one job for the same rows, and none that must not start yet.
@@ -54,6 +55,8 @@ class Crews {
   int64_t PriorityOf(const QueuedJob& job) const;
   Claim ClaimOf(const QueuedJob& job) const;
   void Place(std::span<const Candidate> line, std::span<const size_t> shares, double now, Changes& changes);
+  void Exchange(std::span<const Candidate> line, size_t rank, std::span<const Worker> workers,
+                std::span<Post> posts) const;
   // The job that the worker is given to or, under a new leader, that it is still at.
   std::string HolderOf(const Address& worker, const Heartbeat& latest) const;
   double StakeOf(const Address& worker, const Heartbeat& latest, const QueuedJob& job, double now) const;

@@ -20,7 +20,7 @@ constexpr const char* kIsCutOff = "it and other workers cannot exchange rows: ch
 
 }  // namespace
 
-std::map<Address, std::string> Health::Review(const std::vector<Patient>& patients, double now,
+std::map<Address, std::string> Health::Review(const std::vector<Patient>& patients, size_t fleet, double now,
                                               bool store_works) {
   const double elapsed = now - reviewed_at_;
   const bool some_have_begun =
@@ -46,8 +46,11 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
                                         : INFINITY,
                        !says.cores().complaint().empty(), says.cores().complaint());
   }
-  for (const Symptoms& symptoms : {restarts, store, scratch, BrokenLinks(patients, now)})
+  // The workers of other jobs are like this one's spares, which have yet to try it.
+  for (Symptoms symptoms : {restarts, store, scratch, BrokenLinks(patients, now)}) {
+    symptoms.resize(fleet);
     Judge(patients, symptoms, kSitOutSeconds, now);
+  }
   // No test of its own tells when its cores are free again.
   Judge(patients, cores, 15 * kSitOutSeconds, now);
   reviewed_at_ = now;
@@ -59,7 +62,7 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
   }
   std::ranges::sort(latest_first);
   std::map<Address, std::string> out;
-  for (const auto& [time, worker] : latest_first | std::views::take(FewOf(patients.size())))
+  for (const auto& [time, worker] : latest_first | std::views::take(FewOf(fleet)))
     out[worker] = records_.at(worker).cause;
   return out;
 }
@@ -68,7 +71,7 @@ void Health::Judge(const std::vector<Patient>& patients, const Symptoms& symptom
                    double now) {
   if (std::ranges::none_of(symptoms, &Symptom::is_unbearable)) return;
   Symptoms worst_first = symptoms;
-  const auto usual = worst_first.begin() + static_cast<ptrdiff_t>(FewOf(patients.size()));
+  const auto usual = worst_first.begin() + static_cast<ptrdiff_t>(FewOf(symptoms.size()));
   std::ranges::nth_element(worst_first, usual, std::greater(), &Symptom::measure);
   for (size_t index = 0; index < patients.size(); ++index) {
     const auto& [measure, is_unbearable, complaint, is_of_store] = symptoms[index];

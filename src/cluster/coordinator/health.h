@@ -28,9 +28,11 @@ class Health {
     bool is_left_out;  // It is too small for the plan.
   };
 
-  // Takes the living workers in order, and returns those that are to sit out now, with the causes.
+  // Takes the job's living workers in order, and returns those that are to sit out now, with the causes.
+  // `fleet` also counts those of other jobs.
   // `store_works`: some worker has just had an answer from the store, which is not overloaded.
-  std::map<Address, std::string> Review(const std::vector<Patient>& patients, double now, bool store_works);
+  std::map<Address, std::string> Review(const std::vector<Patient>& patients, size_t fleet, double now,
+                                        bool store_works);
 
   // Of a worker that sits out.
   bool LacksOnlyTheStore(const Address& worker) const { return records_.at(worker).lacks_only_the_store; }
@@ -56,7 +58,7 @@ class Health {
     std::string_view complaint;
     bool is_of_store = false;
   };
-  using Symptoms = std::vector<Symptom>;  // By patient.
+  using Symptoms = std::vector<Symptom>;  // By patient, and then for any others to compare with.
 
   // The measure is the sum of the ages of the broken links that are laid to each.
   Symptoms BrokenLinks(const std::vector<Patient>& patients, double now);

@@ -249,8 +249,12 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         bool may_lack_inputs = job.reads_base && is_last_try && !alone_ && !job.is_cancelled;
         if (may_lack_inputs)
           may_lack_inputs = !co_await hooks_.inputs_are_gone(*job.plan).Within(scope_.life());
-        const CommitOptions options{runtime_.WallMicros(), is_last_try, GivesUp(job), may_lack_inputs,
-                                    /*may_have_landed=*/alone_ && status.has_store_fault()};
+        const CommitOptions options{runtime_.WallMicros(),
+                                    is_last_try,
+                                    GivesUp(job),
+                                    may_lack_inputs,
+                                    /*may_have_landed=*/alone_ && status.has_store_fault(),
+                                    job.is_cancelled};
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };

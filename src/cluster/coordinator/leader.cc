@@ -60,7 +60,7 @@ void Leader::Tick() {
   const double now = runtime_.Now();
   const bool goes_well = std::ranges::any_of(stints_ | std::views::values, &Stint::goes_well);
   for (auto& [job_id, job] : queue_.jobs()) {
-    if (goes_well) job.rest_seconds -= seconds;
+    if (goes_well) job.rest.NoteSoundWork(seconds);
     job.is_new = false;  // Its output may go down while it waits.
     if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
   }
@@ -101,7 +101,7 @@ void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
   if (const Scheduler* scheduler = SchedulerOf(job.id())) {
     job.figures = scheduler->Status();
     job.finished = scheduler->Finished();
-    job.useless_workers = scheduler->crew().CountOut();
+    job.useless_workers = scheduler->crew().CountBarred();
   }
   job.figures.clear_activity();
   job.figures.clear_waits_for();
@@ -114,10 +114,9 @@ void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
 void Leader::Rest(QueuedJob& job) {
   if (job.stage == kRunning)
     note_(std::format("job {} makes no progress, and gives its workers back", job.id()));
-  if (job.stage == kRunning && job.is_held_up) job.patience *= 2;
-  job.tried_at = runtime_.Now();
-  job.rest_seconds = job.patience * kBehindSeconds;
+  const bool has_run = job.stage == kRunning;
   Release(job, kResting);
+  job.rest.Begin(runtime_.Now(), has_run ? std::optional(job.finished->receipts_size()) : std::nullopt);
 }
 
 Workforce Leader::CurrentWorkforce() const {

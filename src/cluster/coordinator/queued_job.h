@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/rests.h"
 #include "cluster/future.h"
 #include "plan/plan.pb.h"
 
@@ -32,8 +33,7 @@ struct QueuedJob {
     kQueued,    // Until it gets a crew. It is so again if a more urgent job takes all of that.
     kStarting,  // It has a crew, while the leader reads its records and plans it. Also after its opening.
     kRunning,   // A scheduler leases its tasks.
-    kResting,   // It made no progress, and gave its crew back. Like kQueued, but it takes no running job's
-                // workers.
+    kResting,   // It made no progress, and gave its crew back. Like kQueued, but for a while it goes last.
     kEnding,    // From any stage, and for good. It has no crew.
   };
 
@@ -69,13 +69,7 @@ struct QueuedJob {
   std::optional<Shortage> shortage;
   SteadyFleet fleet;
 
-  // Its rests.
-  double tried_at = 0;
-  // It goes after all others until sound jobs have run for so long. Failing ones do not count, or a few could
-  // take all turns.
-  double rest_seconds = 0;
-  // Doubles whenever it leaves its work for the store, which may only be slow. So it ends some time.
-  double patience = 1;
+  Rests rest;
 
   // Its faults with the store.
   bool has_seen_output = false;

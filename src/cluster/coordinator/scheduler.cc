@@ -181,6 +181,7 @@ void Scheduler::Hear(const Address& worker) {
     return ReviewCrew();
   }
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
+  if (!heartbeat.run_id().empty()) motion_.Hear(worker, heartbeat, now);
   if (!crew_.OnlyServes(worker)) budget_.NoteUse(worker, heartbeat.store(), now);
   const std::string& trouble =
       heartbeat.trouble().empty() ? heartbeat.scratch().complaint() : heartbeat.trouble();
@@ -542,6 +543,16 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
   orders.set_loses_blocks(churn_.is_high());
   if (placement_) placement_->FillOrders(worker, orders);
+}
+
+std::string Scheduler::Obstacle(bool counts_silence) const {
+  if (motion_.IsMoving(runtime_.Now())) return "";
+  std::string trouble = RecentTrouble();
+  for (const Address& worker : crew_.members()) {
+    if (trouble.empty()) trouble = HeartbeatOf(worker).trouble();
+  }
+  if (!trouble.empty() || !counts_silence || !motion_.AwaitsStore(runtime_.Now())) return trouble;
+  return "the workers' calls to the store do not end; check the job's inputs and its output";
 }
 
 Progress Scheduler::Finished() const {

@@ -11,6 +11,7 @@
 #include "cluster/coordinator/crew.h"
 #include "cluster/coordinator/lineup.h"
 #include "cluster/coordinator/meter.h"
+#include "cluster/coordinator/motion.h"
 #include "cluster/coordinator/placement.h"
 #include "cluster/coordinator/route_book.h"
 #include "cluster/coordinator/store_budget.h"
@@ -51,6 +52,8 @@ class Scheduler {
   std::string RecentTrouble() const {
     return runtime_.Now() - trouble_at_ < kReportedSeconds ? trouble_ : "";
   }
+  // Empty unless the job does nothing but wait for the store. Silence is of calls that have not failed.
+  std::string Obstacle(bool counts_silence) const;
   double SecondsLeft() const { return meter_.SecondsLeft(); }
   bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(); }
   std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(); }
@@ -95,6 +98,7 @@ class Scheduler {
   Hooks hooks_;
   Report earlier_report_;
   Meter meter_;
+  Motion motion_;
   Crew crew_;
   const std::set<Address> warm_workers_ =
       WarmWorkers();  // They came with stripes, and the findings for those.

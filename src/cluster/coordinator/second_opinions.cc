@@ -8,10 +8,19 @@
 #include "store/url.h"
 
 namespace nearjoin {
+namespace {
+
+// Workers have written to such an output, so it is no bare mount point.
+bool HoldsAResult(const Plan& draft) {
+  return draft.pinned_version() >= (draft.spec().single_file() || draft.spec().has_iceberg() ? 1 : 0);
+}
+
+}  // namespace
 
 void SecondOpinions::Receive(const Address& from, const Message& message) {
   if (message.has_ping()) standbys_[from] = runtime_.Now();
   if (message.opinion_question().has_submit()) TryToAdmit(from, message.opinion_question());
+  if (message.opinion_question().has_of_job()) Look(from, message.opinion_question());
   const OpinionAnswer& answer = message.opinion_answer();
   const auto poll = polls_.find(answer.number());
   if (poll == polls_.end() || !poll->second.answered.insert(from).second) return;
@@ -96,7 +105,8 @@ void SecondOpinions::DoubtState(const Error& cause) {
   is_doubted_ = !state_is_confirmed_ && cause.kind() == ErrorKind::kUsage;
 }
 
-Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker) {
+Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker,
+                                                       std::optional<Address> leader) {
   std::optional<Admission> admission;
   std::optional<Error> refusal;
   try {
@@ -114,18 +124,27 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
   }
   if (!admission || !admission->is_draft) co_return admission;
   Tally tally;
+  const bool has_workers = roster_.alive() > 0;
   // A bucket is no mount, and a request from each worker would be dear.
-  if (*asker && asks_workers && !IsS3(submission.spec.out()) && roster_.alive() > 0) {
+  if (*asker && asks_workers && !IsS3(submission.spec.out())) {
     OpinionQuestion question;
     question.set_url(JobMarkerUrl(admission->plan));
-    tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
+    if (has_workers) {
+      tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
+    } else if (!HoldsAResult(admission->plan)) {
+      *question.mutable_of_job() = admission->plan.spec();
+      std::set<Address> others;
+      if (leader) others = {*leader};
+      if (!leader) others = co_await Standbys();
+      if (!others.empty()) tally = co_await Poll(question, std::nullopt, kStandbySilenceSeconds, others);
+    }
   }
   if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;
   co_await GiveUp(admission->plan);
-  throw UnsharedFolder(
-      ErrorKind::kUnavailable,
-      std::format("the workers do not see what the coordinator writes to {}", submission.spec.out()),
-      "give every node the same output folder: is it mounted on each machine?");
+  throw UnsharedFolder(ErrorKind::kUnavailable,
+                       std::format("the {} do not see what the coordinator writes to {}",
+                                   has_workers ? "workers" : "standbys", submission.spec.out()),
+                       "give every node the same output folder: is it mounted on each machine?");
 }
 
 Future<> SecondOpinions::RequireSharedInputs(JobSpec spec) {
@@ -165,12 +184,29 @@ Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
       [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] { Discard(store, draft, pool); });
 }
 
-Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
+Future<std::set<Address>> SecondOpinions::Standbys() {
   co_await scope_.Sleep(std::max(0.0, leading_since_ + kStandbySilenceSeconds - runtime_.Now()));
   std::set<Address> standbys;
   for (const auto& [standby, heard_at] : standbys_) {
     if (runtime_.Now() - heard_at <= kStandbySilenceSeconds) standbys.insert(standby);
   }
+  co_return standbys;
+}
+
+// One that lacks the job's inputs too, or may not look, is itself amiss. It does not contradict.
+Detached SecondOpinions::Look(Address asker, OpinionQuestion question) {
+  const bool contradicts = co_await scope_.Succeeds([&store = runtime_.store(), question] {
+    Require(!store.Stat(question.url()) && !FindUnseenInput(store, question.of_job()),
+            "the inputs, and no marker");
+  });
+  Message answer;
+  answer.mutable_opinion_answer()->set_number(question.number());
+  if (!contradicts) answer.mutable_opinion_answer()->set_found("");
+  runtime_.Send(asker, std::move(answer));
+}
+
+Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
+  const std::set<Address> standbys = co_await Standbys();
   if (standbys.empty() || !*asker) co_return false;
   OpinionQuestion question;
   *question.mutable_submit() = std::move(submit);
@@ -187,7 +223,7 @@ Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
   Message answer;
   answer.mutable_opinion_answer()->set_number(question.number());
   try {
-    const auto admission = co_await Draft(submission, true, scope_.life());
+    const auto admission = co_await Draft(submission, true, scope_.life(), leader);
     if (admission && admission->is_draft) co_await GiveUp(admission->plan);
     if (admission && take_over_()) answer.mutable_opinion_answer()->set_found("");
   } catch (const Error&) {

@@ -48,7 +48,9 @@ class SecondOpinions {
   const std::optional<Error>& state_fault() const { return state_fault_; }
 
   // The draft is given up if `asker` has ended meanwhile, or if the workers are asked and most do not see it.
-  Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker);
+  // With no worker up, the standbys are asked instead, or by a standby the `leader`.
+  Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker,
+                                         std::optional<Address> leader = {});
   Future<bool> GiveUp(const Plan& draft);
   // Whether all living workers say that it is not there, and they are too many to be the job's bad ones.
   Future<bool> NoWorkerFindsMarker(const Plan& plan);
@@ -72,6 +74,8 @@ class SecondOpinions {
   Future<bool> NoWorkerFinds(OpinionQuestion question, uint32_t planned_workers);
   // Throws UnsharedFolder if most workers find an input that this coordinator does not.
   Future<> RequireSharedInputs(JobSpec spec);
+  Future<std::set<Address>> Standbys();
+  Detached Look(Address asker, OpinionQuestion question);
   Detached TryToAdmit(Address leader, OpinionQuestion question);
 
   GuardedRuntime& runtime_;

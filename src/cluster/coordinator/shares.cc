@@ -15,8 +15,6 @@ constexpr double kStartSeconds = 1;  // What any job may take besides its work.
 constexpr double kUrgentSlowdown = 2;
 constexpr size_t kWorkersPerLoan =
     16;  // Of a large fleet, a short job gets this share even if less would do.
-// A job that is itself at fault fails on a third of the fleet, which no lender should pay for.
-constexpr size_t kMostUselessLoans = 2;
 
 size_t Minus(size_t one, size_t other) { return one - std::min(one, other); }
 
@@ -68,17 +66,19 @@ class Sharing {
   }
 
   size_t Lendable(const Claim& borrower) const {
-    if (!longest_ || claims_[*longest_].priority > borrower.priority || borrower.useless > kMostUselessLoans)
-      return 0;
-    return Minus(shares_[*longest_], MostOf(claims_[*longest_], claims_[*longest_].wanted));
+    if (!longest_ || claims_[*longest_].priority > borrower.priority) return 0;
+    const size_t spare = Minus(shares_[*longest_], MostOf(claims_[*longest_], claims_[*longest_].wanted));
+    return borrower.useless > kMostUselessLoans ? std::min(spare, Minus(borrower.held.value_or(0), free_))
+                                                : spare;
   }
 
   size_t ShareOf(const Claim& claim) const {
     const size_t wish = Wish(claim);
     const size_t unused = std::min(free_, wish);
     const size_t most = free_ + Lendable(claim);
-    if (claim.held)
-      return most < claim.fewest ? 0 : std::max(unused, std::clamp(*claim.held, claim.fewest, most));
+    // A running job may yet exchange its useless workers.
+    if (claim.held && most + claim.useless < claim.fewest) return 0;
+    if (claim.held) return std::max(unused, std::min(std::max(*claim.held, claim.fewest), most));
     if (!is_any_waiting_ && free_ >= MostOf(claim, wish)) return unused;
     const auto few = CrewFor(claim, SecondsOf(claims_[*longest_]) / kShortRatio - kStartSeconds);
     if (!few || *few > most) return 0;

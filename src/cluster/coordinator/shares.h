@@ -10,6 +10,9 @@
 
 namespace nearjoin {
 
+// A job that is itself at fault fails on a third of the fleet, which no lender should pay for.
+inline constexpr size_t kMostUselessLoans = 2;
+
 // What one job asks for.
 struct Claim {
   int64_t priority = 0;

@@ -106,14 +106,8 @@ bool Stint::IsStalled(double seconds) {
 }
 
 bool Stint::IsStalledByStore(double seconds) {
-  std::string cause = scheduler_->RecentTrouble();
-  const bool is_any_at_work = context_.roster.Any([&](const Heartbeat& latest) {
-    if (latest.run_id() != job_.plan->run_id() || latest.running().empty()) return false;
-    if (latest.trouble().empty()) return true;
-    cause = latest.trouble();
-    return false;
-  });
-  if (is_any_at_work) cause.clear();
+  // A store that may only be slow is no fault of a job that holds up nobody.
+  const std::string cause = scheduler_->Obstacle(context_.queue.jobs().size() > 1);
   if (cause.empty() && stall_.seconds == 0) return false;
   if (const double progress = scheduler_->Status().progress(); progress > stall_.progress) {
     stall_ = {.progress = progress};
@@ -121,7 +115,7 @@ bool Stint::IsStalledByStore(double seconds) {
   }
   if (cause.empty()) return false;
   stall_.seconds += seconds;
-  if (stall_.seconds <= job_.patience * kStalledSeconds) return false;
+  if (stall_.seconds <= kStalledSeconds) return false;
   context_.queue.NoteFault(job_, Error(ErrorKind::kUnavailable, cause));
   return job_.is_held_up;
 }

@@ -91,6 +91,36 @@ TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatBeginsWhileHalfAreAway) {
   EXPECT_FALSE(later.Verdict(1));
 }
 
+TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobHoweverLongHalfHaveBeenAway) {
+  const std::vector<Address> away{"e", "f", "g", "h"};
+  for (const Address& worker : away) says[worker] = says["a"];
+  HearAll();
+  for (const Address& worker : away) says.erase(worker);
+  runtime.Advance(5);
+  HearAll();
+  while (roster.lately_alive() > 4) roster.Expire();
+  for (const char* worker : {"a", "b"}) crew.NoteFailure(worker, FailureOf("read-only"));
+  MembersAt(1000);
+  EXPECT_FALSE(crew.Verdict(1000));
+  crew.NoteFailure("c", FailureOf("read-only"));
+  EXPECT_TRUE(crew.Verdict(1000));
+}
+
+TEST_F(CrewTest, TheOnlyLargeWorkersErrorFailsNoJobThatCanBePlannedForTheOthers) {
+  plan.mutable_fleet()->set_workers(1);
+  plan.set_worker_bytes(uint64_t{4} << 30);
+  plan.mutable_spec()->set_k(1);
+  for (auto& [worker, heartbeat] : says) {
+    heartbeat.set_threads(1);
+    heartbeat.set_memory_bytes(plan.worker_bytes() / (worker == "a" ? 1 : 4));
+  }
+  MembersAt(1);
+  crew.NoteFailure("a", FailureOf("access denied"));
+  MembersAt(1000);
+  EXPECT_TRUE(crew.IsShort());
+  EXPECT_FALSE(crew.Verdict(1000));
+}
+
 TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
   plan.mutable_fleet()->set_workers(7);
   for (const char* worker : {"a", "b"}) crew.NoteFailure(worker, FailureOf("no mount"));

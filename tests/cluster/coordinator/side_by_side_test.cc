@@ -14,6 +14,14 @@ class SideBySideTest : public CoordinatorTest {
              held.contains(url.substr(0, url.find('/', 1))))
         world.at(writer).process->Sleep(1);
     };
+    // A job that only waited for its parts would give way.
+    for (const Address& worker : workers) {
+      world.at(worker).defects.tamper = [](Message& message) {
+        if (!message.heartbeat().run_id().starts_with("night")) return;
+        Clocks& clocks = *message.mutable_heartbeat()->mutable_clocks();
+        clocks.set_computing(clocks.seconds());
+      };
+    }
     Prepare(night, "/night", "/in/rows");
     auditor.NoteSubmit(night.id);
     AcceptEdited(world, night, kWorkers, [](Plan& plan) {
@@ -41,6 +49,35 @@ class SideBySideTest : public CoordinatorTest {
     return CrewOf(job);
   }
 
+  void SubmitWith(int priority) {
+    Prepare(job, "/out", "/in-job");
+    auditor.NoteSubmit(job.id);
+    Request request;
+    request.mutable_submit()->set_job_id(job.id);
+    *request.mutable_submit()->mutable_spec() = job.spec;
+    request.mutable_submit()->set_min_workers(min_workers);
+    request.mutable_submit()->mutable_schedule()->set_priority(priority);
+    ASSERT_TRUE(Ask("first", request).has_job());
+  }
+
+  // The first so many workers to read the job's input never can.
+  void SpoilReaders(size_t count, ErrorKind kind) {
+    for (const Address& worker : workers) {
+      world.at(worker).defects.on_store = [=, this](Process& /*process*/, const std::string& url) {
+        if (!url.starts_with("/in-job")) return;
+        if (spoiled.size() < count) spoiled.insert(worker);
+        if (count > 0 && spoiled.contains(worker)) throw Error(kind, "no way to the input");
+      };
+    }
+  }
+
+  void LeaveFourWorkers() {
+    for (const char* worker : {"w0", "w1", "w2", "w3"}) world.Crash(worker);
+    world.timeline.RunFor(60);
+  }
+
+  int min_workers = 0;
+  std::set<Address> spoiled;
   Job night{.id = "night"};
   std::set<std::string> held{"/night"};  // The outputs whose parts cannot be finished.
 };
@@ -76,6 +113,64 @@ TEST_F(SideBySideTest, AJobWhoseOnlyWorkerIsBadGetsAnother) {
   EXPECT_TRUE(CommitsWithin(30));
   EXPECT_NE(bad, "");
   world.CrashAll();  // They point to `bad`.
+}
+
+// The job's priority, and the kind of its workers' fault.
+class BadCrewTest : public SideBySideTest, public testing::WithParamInterface<std::tuple<int, ErrorKind>> {};
+
+TEST_P(BadCrewTest, TwoBadWorkersOfEightAreReplaced) {
+  SpoilReaders(2, std::get<ErrorKind>(GetParam()));
+  SubmitWith(std::get<int>(GetParam()));
+  EXPECT_TRUE(CommitsWithin(60));
+  EXPECT_EQ(spoiled.size(), 2);
+}
+
+TEST_P(BadCrewTest, OneBadWorkerOfFourIsReplaced) {
+  LeaveFourWorkers();
+  SpoilReaders(1, std::get<ErrorKind>(GetParam()));
+  SubmitWith(std::get<int>(GetParam()));
+  EXPECT_TRUE(CommitsWithin(35));
+  EXPECT_EQ(spoiled.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Any, BadCrewTest,
+                         testing::Combine(testing::Values(0, 9),
+                                          testing::Values(ErrorKind::kUnavailable, ErrorKind::kInput)));
+
+TEST_F(SideBySideTest, ABorrowerThatIsItselfAtFaultFails) {
+  SpoilReaders(kWorkers, ErrorKind::kInput);
+  SubmitWith(0);
+  world.timeline.RunFor(20);
+  const auto ending = Ledger(world.store, kStateUrl).ReadEnding(job.id);
+  ASSERT_TRUE(ending);
+  EXPECT_THAT(ending->failure().message(), testing::HasSubstr("no way to the input"));
+}
+
+TEST_F(SideBySideTest, AnUrgentJobGoesOnOnceItsOutputIsBack) {
+  world.Crash("second");
+  min_workers = kWorkers + 1;
+  SubmitWith(9);
+  world.at("first").defects.unmounted = "/out";
+  AddWorker("late");
+  world.timeline.RunFor(2);
+  world.at("first").defects.unmounted.clear();
+  // Three workers have none to lend.
+  for (const char* worker : {"w0", "w1", "w2", "w3", "w4", "w5"}) world.Crash(worker);
+  min_workers = 0;
+  SubmitWith(9);
+  EXPECT_TRUE(CommitsWithin(80));
+}
+
+TEST_F(SideBySideTest, AnUrgentJobThatIsStuckTriesEverMoreSeldomAndGoesOnOnceItCan) {
+  for (const char* worker : {"w0", "w1", "w2", "w3", "w4"}) world.Crash(worker);
+  world.timeline.RunFor(5);
+  SpoilReaders(kWorkers, ErrorKind::kUnavailable);
+  SubmitWith(9);
+  int seconds_with_workers = 0;
+  for (int second = 0; second < 1000; ++second) seconds_with_workers += CrewOf(job).empty() ? 0 : 1;
+  EXPECT_LT(seconds_with_workers, 250);
+  SpoilReaders(0, ErrorKind::kUnavailable);
+  EXPECT_TRUE(CommitsWithin(1000));
 }
 
 }  // namespace

@@ -49,5 +49,23 @@ TEST_F(TurnsTest, AJobWhoseOutputIsMendedGetsItsTurnAmongFailingOnes) {
                                       [&] { return auditor.Published("failing2").has_value(); }));
 }
 
+TEST_F(TurnsTest, AJobWhoseCallsNeitherEndNorFailLetsOthersPassEachTime) {
+  bool is_silent = true;
+  world.around_write = [&](const Address& writer, const std::string& url) {
+    while (is_silent && url.starts_with("/out/") && url.ends_with(".pq")) world.at(writer).process->Sleep(1);
+  };
+  Submit();
+  for (int number = 0; number < 3; ++number) {
+    world.timeline.RunFor(10);
+    failing.push_back({.id = std::format("sound{}", number)});
+    Submit(failing.back(), "/" + failing.back().id);
+    EXPECT_TRUE(world.timeline.RunUntil(world.timeline.now() + 60,
+                                        [&] { return auditor.Published(failing.back().id).has_value(); }));
+  }
+  is_silent = false;
+  EXPECT_TRUE(CommitsWithin(30));
+  world.CrashAll();  // They point to `is_silent`.
+}
+
 }  // namespace
 }  // namespace nearjoin::sim

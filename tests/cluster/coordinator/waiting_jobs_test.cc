@@ -119,6 +119,37 @@ TEST_P(SmallWorkerFirstTest, TheJobFailsIfNoOtherComes) {
 
 INSTANTIATE_TEST_SUITE_P(Opening, SmallWorkerFirstTest, testing::Bool());
 
+// The coordinator, and the folder that it lacks.
+class NoWorkerYetTest : public CoordinatorTest,
+                        public testing::WithParamInterface<std::pair<Address, std::string>> {};
+
+TEST_P(NoWorkerYetTest, NoJobIsAcceptedOnABareMountPoint) {
+  for (const Address& worker : workers) world.Crash(worker);
+  world.at(GetParam().first).defects.unmounted = GetParam().second;
+  world.timeline.RunFor(5);
+  Prepare(job, "/share/out", "/share/in");
+  auditor.NoteSubmit(job.id);
+  Request request;
+  request.mutable_submit()->set_job_id(job.id);
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  request.mutable_submit()->set_min_workers(kWorkers);
+  request.mutable_submit()->set_has_standbys(true);
+  const auto keep_asking = [&] {
+    for (int tries = 0; tries < 10; ++tries) Ask(Lease().address(), request);
+  };
+  keep_asking();
+  // Without the inputs, it is plain which of the two is amiss.
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadPlan(job.id).has_value(), GetParam().second == "/share");
+  for (const Address& worker : workers) world.Start(worker);
+  keep_asking();
+  EXPECT_TRUE(CommitsWithin(10));
+  EXPECT_EQ(Lease().epoch(), GetParam().first == "first" ? 2 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lacking, NoWorkerYetTest,
+                         testing::Values(std::pair("first", "/share/out"), std::pair("second", "/share/out"),
+                                         std::pair("first", "/share"), std::pair("second", "/share")));
+
 class QueuedBehindTest : public WaitingJobsTest {
  protected:
   QueuedBehindTest() {

@@ -312,18 +312,43 @@ def test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file(
     assert list(job.outputs.iterdir()) == [job.out]
 
 
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_deleted(
+    nearjoin, start_cluster, small_tables, tmp_path, name
+):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    (leader,) = cluster.coordinators
+    defects.restart_with(cluster, leader, env=defects.pausing_after("*/outcome.json", tmp_path))
+    nearjoin.start("join", *small_tables, "--out", tmp_path / "out" / name, *NIGHT, "--cluster", cluster.file)
+    wait_until((tmp_path / "paused").exists)
+    cluster.kill(leader)
+    shutil.rmtree(tmp_path / "out")
+    cluster.restart(leader)
+    nearjoin.run("cancel", "night", "--cluster", cluster.file)
+    assert status_of(cluster)["state"] == "cancelled"
+
+
 @needs_mounts
+@pytest.mark.parametrize("may_land", [True, False])
 def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
-    nearjoin, start_cluster, small_tables, tmp_path
+    nearjoin, start_cluster, small_tables, tmp_path, may_land
 ):
     cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
     join = ["join", *small_tables, "--cluster", cluster.file, "--out"]
     nearjoin.run(*join, tmp_path / "out")
     (leader,) = cluster.coordinators
     defects.mount_read_only(cluster, leader, tmp_path / "out/_delta_log")
-    nearjoin.run(*join, tmp_path / "out", *NIGHT, "--detach")
-    wait_until(lambda: "Read-only file system" in (status_of(cluster)["activity"] or ""))
+    nearjoin.run(*join, tmp_path / "out", *NIGHT, "--detach", "--min-workers", 2)
+    if may_land:
+        (companions,) = tmp_path.glob("out/_data/night-*")
+        (companions / "_writes_version_1").touch()
+    cluster.add_worker()
+    wait_until(lambda: "Read-only file system" in str(status_of(cluster)))
     nearjoin.run(*join, tmp_path / "other")
+    if not may_land:
+        failure = nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT)
+        assert "Read-only file system" in failure.stderr
+        return
     defects.restart_with(cluster, leader, launcher=[])
     ending = ending_of(cluster)
     assert (ending["state"], ending["version"]) == ("committed", 1)

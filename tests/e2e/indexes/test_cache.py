@@ -6,6 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import defects
 import numpy as np
 import pytest
 from harness import INPUT, USAGE
@@ -148,6 +149,23 @@ def test_a_join_does_not_wait_for_a_lender_that_has_stopped(nearjoin, start_clus
     assert read_rows(nights.out) == nights.without_index
     assert json.loads(next(cluster.folder.rglob("plan.json")).read_text())["layout"]["loans"]
     assert report["workers_lost"] > 0
+
+
+@pytest.mark.parametrize("hangs_in", ["index", "join"])
+def test_a_worker_does_without_its_cache_while_that_hangs(nearjoin, start_cluster, tmp_path, hangs_in):
+    nights, switch = Nights(nearjoin, start_cluster, tmp_path), tmp_path / "switch"
+    nights.add("first", make_table(wide(1500, seed=1)).drop_columns("id"))
+    nights.join_without_index()
+    env = defects.hanging_disk(nights.cache, switch)
+    cluster = start_cluster(1, "--threads", 1, "--cache", nights.cache, env=env)
+    if hangs_in == "index":
+        switch.touch()
+    nights.build("--cluster", cluster.file)
+    switch.touch()
+    inputs = ["--queries", nights.queries_file, "--base", nights.base, "--index", nights.index, *LIKE_MANY]
+    report = nearjoin.json("join", *inputs, "--out", nights.out, "-k", K, "--cluster", cluster.file)
+    assert report["bytes_from_cache"] == 0
+    assert read_rows(nights.out) == nights.without_index
 
 
 def test_a_refresh_takes_nothing_from_damaged_old_or_foreign_pieces(nights, tmp_path):
