@@ -60,5 +60,9 @@ spaced among each query's matches.
 | In a cloud of noise, while all others are in tight clusters | 0.89 to 1 |
 | Under dot, the only ones whose neighbours are long outliers | 0.99 to 1 |
 | The same, where the other queries miss some long outliers too | 0.66 to 0.85 |
+| New items, while all others have near-copies in the base, and items fill all dimensions | 0.98 to 1 |
+| The same, where items fill 8 or 16 of 64 dimensions | 0.85 |
+| The same, where they fill 32 of 128 or 256 | 0.49 to 0.67 |
 
 These follow [one method](bugs/recall-of-hard-groups.md). The first two rows are from [the second round](approx-second-round.md).
+The last three are from [the check of the manual](bugs/promises-dropped-from-the-manual.md#false-statements).

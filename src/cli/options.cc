@@ -122,7 +122,7 @@ void ParseArguments(CLI::App& app, std::span<char* const> arguments) {
 void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose) {
   command
       .add_option("--threads", settings.threads,
-                  std::format("Threads {} (default: one for each core)", whose))
+                  std::format("Threads {} (default: one for each core, given 48 MiB each)", whose))
       ->transform(WholeNumber(1, kMaxThreads))
       ->type_name("N")
       ->group("Running");
@@ -131,8 +131,10 @@ void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::s
 void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose) {
   AddThreadsOption(command, settings, whose);
   command
-      .add_option("--memory", settings.memory_bytes,
-                  std::format("Bound on the memory {}, such as 4G (default: 80% of the machine's)", whose))
+      .add_option(
+          "--memory", settings.memory_bytes,
+          std::format("Bound on the memory {}, such as 4G (default: 80% of the machine's or container's)",
+                      whose))
       ->transform(ByteSize())
       ->type_name("SIZE")
       ->group("Running");

@@ -134,6 +134,15 @@ def test_the_chart_shows_short_jobs(nearjoin, start_cluster, small_tables, tmp_p
     wait_until(lambda: any(rate for _, rate, _ in json.loads(fetch(url, cluster.page_token))["minutes"]))
 
 
+def test_the_page_may_load_nothing_from_other_sites(cluster):
+    with closing(HTTPConnection(urlsplit(cluster.started["page_url"]).netloc)) as connection:
+        connection.request("GET", "/")
+        policy = connection.getresponse().headers["Content-Security-Policy"]
+    sources = {name: allowed for name, *allowed in map(str.split, policy.split(";"))}
+    assert sources["default-src"] == ["'none'"]
+    assert set().union(*sources.values()) <= {"'none'", "'self'", "data:"}
+
+
 def test_the_page_is_read_only_and_status_says_where_it_is(nearjoin, cluster):
     page_url = cluster.started["page_url"]
     assert page_url in nearjoin.run("status", "--cluster", cluster.file).stdout

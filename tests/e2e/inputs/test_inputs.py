@@ -272,6 +272,18 @@ def test_what_is_not_a_table_of_vectors_is_refused_with_a_hint(join, tmp_path, w
     assert cause in join(tmp_path / "base.parquet", code=INPUT).stderr
 
 
+def test_damage_is_not_skipped_as_invalid_rows_are(join, tmp_path):
+    pq.write_table(BASE, file := tmp_path / "base.parquet", write_page_checksum=True)
+    damaged = bytearray(file.read_bytes())
+    damaged[pq.read_metadata(file).row_group(0).column(1).data_page_offset - 1] ^= 1
+    file.write_bytes(damaged)
+    WRITERS["Delta"](BASE, table := tmp_path / "table")
+    entry = next(table.glob("_delta_log/*.json"))
+    entry.write_bytes(entry.read_bytes()[:-9])
+    for base in (file, table):
+        assert "is damaged" in join(base, "--invalid", "skip", code=INPUT).stderr
+
+
 def test_a_npy_file_of_raw_values_or_of_bfloat16_is_named(join, tmp_path):
     VECTORS.tofile(path := tmp_path / "base.npy")
     assert "no NumPy header" in join(path, code=INPUT).stderr

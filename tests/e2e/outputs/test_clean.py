@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from harness import CANCELLED, wait_until
@@ -30,6 +32,19 @@ def test_a_table_whose_log_is_still_being_restored_keeps_its_files(nearjoin, sma
     for entry in late:
         Path(entry.name).rename(entry)
     assert [rows_in("out", version) for version in (0, 1)] == [50, 100]
+
+
+def test_cleans_side_by_side_keep_the_result_and_the_lists_of_skipped_rows(nearjoin):
+    pq.write_table(pa.table({"vector": [[1.0, row] for row in range(50)] + [None]}), "rows.parquet")
+    join = ["join", "--queries", "rows.parquet", "--base", "rows.parquet", "--invalid", "skip"]
+    reports = [nearjoin.json(*join, "--out", "out", "--block-rows", 2, "-k", k) for k in (1, 2, 3)]
+    for clean in [nearjoin.start("clean", "--out", "out", *AT_ONCE) for _ in range(4)]:
+        _, errors = clean.communicate()
+        assert clean.returncode == 0, errors
+    assert sorted(map(str, Path.cwd().glob("out/data/*/*"))) == nearjoin.json("files", "out")["files"]
+    assert rows_in("out") == 150
+    for report in reports:
+        assert sum(len(file.read_text().splitlines()) for file in Path(report["skipped_list"]).iterdir()) == 2
 
 
 def test_a_shallow_copy_does_not_speak_for_the_original(nearjoin, small_tables, start_cluster):

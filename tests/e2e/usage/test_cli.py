@@ -162,6 +162,26 @@ def test_ctrl_c_cancels_a_cluster_job(nearjoin, start_cluster, endless_tables, t
     assert nearjoin.json("wait", *job, code=CANCELLED)["error"]["kind"] == "cancelled"
 
 
+def test_no_other_signal_cancels_a_job_and_cancel_returns_once_it_has(
+    nearjoin, start_cluster, endless_tables, tmp_path
+):
+    cluster = start_cluster(1, "--threads", 1)
+    job = ["--job-id", "night", "--cluster", cluster.file]
+    join = ["join", *endless_tables, "--out", tmp_path / "out", *job]
+    nearjoin.run(*join, "--detach")
+    commands = {signal.SIGTERM: join, signal.SIGHUP: join, signal.SIGINT: ["wait", *job]}
+    # The tests themselves may run under nohup.
+    launcher = ["env", "--default-signal"]
+    clients = {number: nearjoin.start(*command, launcher=launcher) for number, command in commands.items()}
+    for number, client in clients.items():
+        assert any("%" in line for line in client.stderr), "it never showed the job's progress"
+        client.send_signal(number)
+        assert client.wait(60) == (INTERRUPTED if number == signal.SIGINT else -number)
+        assert job_states(cluster) == {"night": "running"}
+    assert nearjoin.json("cancel", *job)["state"] == "cancelled"
+    assert job_states(cluster) == {"night": "cancelled"}
+
+
 def test_detach_wait_and_a_repeated_job_id(nearjoin, cluster, small_tables, tmp_path):
     join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
     job_id = nearjoin.json(*join, "--detach")["job_id"]
