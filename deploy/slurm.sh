@@ -19,17 +19,43 @@ nearjoin credentials --out "$keys" --address "$address" > /dev/null
 
 keep_running() { while true; do "$@" || true; sleep 1; done; }
 
+# Under `--mem 0`, a worker takes its usual share of the whole machine.
+megabytes=$((${SLURM_MEM_PER_NODE:-${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_PER_TASK} * 4 / 5))
+size=(--threads "$SLURM_CPUS_PER_TASK")
+if ((megabytes > 0)); then size+=(--memory "${megabytes}M"); fi
+
 # srun hands the keys to the worker's standard input, so they are on no shared disk.
 worker_on() {
   srun --nodes 1 --ntasks 1 --nodelist "$1" --cpus-per-task "$SLURM_CPUS_PER_TASK" \
     nearjoin worker --cluster "$address" --credentials /dev/stdin --listen "$listen:0" --advertise "$1" \
-    --serve "$served" --threads "$SLURM_CPUS_PER_TASK" --memory "$((SLURM_MEM_PER_NODE * 4 / 5))M" < "$keys/node.json"
+    --serve "$served" "${size[@]}" < "$keys/node.json"
 }
 
 keep_running nearjoin coordinator --credentials "$keys/node.json" --listen "$listen:${address##*:}" \
   --advertise "$address" --serve "$served" --state "$served/nearjoin-state/$SLURM_JOB_ID" \
   --expect-workers "$SLURM_JOB_NUM_NODES" &
+
+# A requeued job goes on with its unfinished join. Any other needs a new id, since Slurm uses its own again.
+join=(nearjoin join --cluster "$keys/client.json" "$@")
+if [[ " $*" != *" --job-id"[\ =]* ]]; then
+  prefix=slurm-$(cksum <<< "$*" | cut -d ' ' -f 1)
+  job_id=$prefix-$(date +%s)-$RANDOM
+  if ((${SLURM_RESTART_COUNT:-0} > 0)); then
+    status=(nearjoin status --cluster "$keys/client.json" --patience 5m --json)
+    known=$("${status[@]}")
+    for earlier in $(grep -oE "$prefix-[0-9]+-[0-9]+" <<< "$known" | sort -u); do
+      if [[ $("${status[@]}" "$earlier") =~ \"state\":\ ?\"(queued|running)\" ]]; then job_id=$earlier; fi
+    done
+  fi
+  join+=(--job-id "$job_id")
+fi
+
 for node in $(scontrol show hostnames "$SLURM_JOB_NODELIST"); do keep_running worker_on "$node" & done
 
-# A node that is lost at the start must not hold up the job.
-nearjoin join --cluster "$keys/client.json" --min-workers "$((SLURM_JOB_NUM_NODES - SLURM_JOB_NUM_NODES / 4))" "$@"
+# Nodes that are lost at the start must not hold up the job, so it waits for ever fewer.
+wanted=$((SLURM_JOB_NUM_NODES - SLURM_JOB_NUM_NODES / 4))
+while sleep 15; do
+  wanted=$((wanted > 1 ? wanted * 3 / 4 : 1))
+  "${join[@]}" --min-workers "$wanted" --detach &> /dev/null || true
+done &
+"${join[@]}" --min-workers "$wanted"

@@ -1,7 +1,6 @@
 """Borrows workers from Spark."""
 
 import math
-import os
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +10,7 @@ from typing import Any, Protocol, Unpack, runtime_checkable
 from nearjoin._borrowed import BorrowOptions, borrow
 from nearjoin._checks import checked
 from nearjoin_engine.keeper import Ticket, keep, share
+from nearjoin_engine.spark import cores_of_executor
 
 
 @runtime_checkable
@@ -40,7 +40,7 @@ def spark_cluster(
 
     def launch(ticket: Ticket) -> str:
         def task(_: object) -> list[str]:
-            slots = (executor_cores or len(os.sched_getaffinity(0))) // threads
+            slots = (executor_cores or cores_of_executor() or workers * threads) // threads
             return [keep(ticket, share(threads, memory or executor_bytes / min(workers, max(slots, 1))))]
 
         # A job for each worker, since Spark ends all tasks of a job once one has failed a few times.

@@ -23,19 +23,29 @@ class Error : public std::runtime_error {
   Error(ErrorKind kind, const std::string& message, std::string hint = {})
       : std::runtime_error(message), kind_(kind), hint_(std::move(hint)) {}
 
-  // Any other exception becomes an internal error.
-  static Error From(const std::exception& exception) {
-    const auto* error = dynamic_cast<const Error*>(&exception);
-    return error != nullptr ? *error : Error(ErrorKind::kInternal, exception.what());
-  }
+  // The system's refusal of memory, a thread or a descriptor becomes kUnavailable, and any other exception
+  // an internal error.
+  static Error From(const std::exception& exception);
 
   ErrorKind kind() const { return kind_; }
   const std::string& hint() const { return hint_; }
+  // Another machine may do better, but the same work would fail here again.
+  bool lacks_memory() const { return what() == kLacksMemory; }
+
+  static constexpr std::string_view kLacksMemory = "the system refuses nearjoin more memory";
+  static constexpr std::string_view kLacksMemoryHint =
+      "raise `ulimit -v` and `ulimit -d`, or set --memory to what the machine really has free";
 
  private:
   ErrorKind kind_;
   std::string hint_;
 };
+
+// Allocates nothing.
+bool IsLackOfMemory(const std::exception& exception);
+
+// For a reader that is about to blame its data: throws if a limit on the memory is the likelier cause.
+void BlameMemoryLimit(const std::exception& exception);
 
 [[noreturn, gnu::cold, gnu::noinline]] inline void FailToHold(std::string_view what,
                                                               std::source_location where) {

@@ -1,5 +1,7 @@
 #include "base/pool.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
@@ -27,14 +29,17 @@ class Loop {
       try {
         if (index < failed_index_) body_(index);
       } catch (...) {
-        const std::lock_guard lock(mutex_);
-        if (index < failed_index_) {
-          failed_index_ = index;
-          failure_ = std::current_exception();
-        }
+        Fail(index);
       }
       unfinished_.count_down();
     }
+  }
+
+  void Fail(size_t index) {
+    const std::lock_guard lock(mutex_);
+    if (index >= failed_index_) return;
+    failed_index_ = index;
+    failure_ = std::current_exception();
   }
 
   void Finish() {
@@ -54,22 +59,39 @@ class Loop {
 
 }  // namespace
 
-// Threads start only when all others are busy, since a small job would spend longer starting than using them.
+// Later threads start only when all others are busy, since a small job would spend longer starting than using
+// them.
 struct Pool::Threads {
   asio::io_context queue;
   asio::executor_work_guard<asio::io_context::executor_type> keep_waiting{queue.get_executor()};
   std::atomic<size_t> unfinished = 0;
   std::mutex mutex;
   std::vector<std::thread> started;
+  int niceness = 0;
 
-  void StartUpTo(size_t wanted) {
+  void StartOne() {
+    started.emplace_back([this] {
+      setpriority(PRIO_PROCESS, 0, niceness);  // On Linux each thread has its own.
+      queue.run();
+    });
+  }
+
+  // False if the system refuses one.
+  bool StartUpTo(size_t wanted) try {
     const std::lock_guard lock(mutex);
-    while (started.size() < wanted && !queue.stopped()) started.emplace_back([this] { queue.run(); });
+    while (started.size() < wanted && !queue.stopped()) StartOne();
+    return true;
+  } catch (const std::exception&) {
+    return false;
   }
 };
 
-Pool::Pool(size_t threads)
-    : width_(std::max<size_t>(threads, 1)), threads_(threads > 0 ? std::make_unique<Threads>() : nullptr) {}
+Pool::Pool(size_t threads, int niceness)
+    : width_(std::max<size_t>(threads, 1)), threads_(threads > 0 ? std::make_unique<Threads>() : nullptr) {
+  if (!threads_) return;
+  threads_->niceness = getpriority(PRIO_PROCESS, 0) + niceness;
+  threads_->StartOne();
+}
 
 Pool::~Pool() {
   if (!threads_) return;
@@ -95,7 +117,11 @@ void Pool::Post(std::function<void()> task) {
 
 void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
-  for (size_t helper = 1; helper < std::min(count, width_); ++helper) Post([loop] { loop->Help(); });
+  try {
+    for (size_t helper = 1; helper < std::min(count, width_); ++helper) Post([loop] { loop->Help(); });
+  } catch (...) {
+    loop->Fail(0);  // Helpers may be in `body` already.
+  }
   loop->Help();
   loop->Finish();
 }

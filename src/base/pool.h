@@ -9,8 +9,9 @@ namespace nearjoin {
 
 class Pool {
  public:
-  // With no threads, all work runs at once on the caller's.
-  explicit Pool(size_t threads = 0);
+  // With no threads, all work runs at once on the caller's. It throws if its first thread cannot start, and
+  // does without any later one that the system refuses. Its threads are nicer than the caller by `niceness`.
+  explicit Pool(size_t threads = 0, int niceness = 0);
   // Waits for running tasks, and drops those not yet started.
   ~Pool();
 

@@ -1,10 +1,12 @@
 #include "cli/console.h"
 
 #include <absl/strings/match.h>
+#include <execinfo.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <iostream>
 
@@ -30,6 +32,19 @@ const char* NameOf(ExitCode code) {
     default:
       return "internal";
   }
+}
+
+[[noreturn]] void ExitWithoutAllocating(bool json) {
+  constexpr ExitCode kCode = ExitCode::kUnavailable;
+  flockfile(stdout);  // Other threads may come here too.
+  std::cerr << "error: " << Error::kLacksMemory << "\nhint: " << Error::kLacksMemoryHint << '\n';
+  if (json) {
+    std::cout << R"({"error":{"kind":")" << NameOf(kCode) << R"(","message":")" << Error::kLacksMemory
+              << R"(","hint":")" << Error::kLacksMemoryHint << R"(","exit_code":)" << static_cast<int>(kCode)
+              << "}}\n"
+              << std::flush;
+  }
+  std::_Exit(static_cast<int>(kCode));
 }
 
 class PrintableEntry : public spdlog::custom_flag_formatter {
@@ -66,6 +81,23 @@ void Console::Exit() {
          "check the disk or the program that the output goes to");
   }
   std::_Exit(static_cast<int>(exit_code_));
+}
+
+void Console::ExitOnUncaughtLackOfMemory() const {
+  // This makes glibc load its unwinder, for which it would later lack the memory.
+  void* frame = nullptr;
+  backtrace(&frame, 1);
+  static const Console* const console = this;
+  static const std::terminate_handler usual = std::set_terminate([] {
+    try {
+      if (std::current_exception()) throw;
+    } catch (const std::exception& exception) {
+      if (IsLackOfMemory(exception)) ExitWithoutAllocating(console->json);
+    } catch (...) {
+      usual();
+    }
+    usual();
+  });
 }
 
 void SetUpLogging(LogStyle style, bool verbose) {

@@ -43,6 +43,8 @@ class Console {
 
   // Ends the process at once: freeing a job's memory piece by piece would only take time.
   [[noreturn]] void Exit();
+  // From now on, that ends the process with an error, on any thread, and is no crash.
+  void ExitOnUncaughtLackOfMemory() const;
 
  private:
   void SayLine(const std::string& line) const;

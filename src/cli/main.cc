@@ -83,8 +83,9 @@ int main(int argc, char** argv) {
     InterruptWhenParentEnds(static_cast<pid_t>(std::strtol(parent, nullptr, 10)));
     unsetenv("NEARJOIN_PARENT");  // The nodes that `cluster up` starts must outlive it.
   }
-  SetUpLogging(LogStyle::kTerminal, /*verbose=*/false);
   Console console;
+  console.ExitOnUncaughtLackOfMemory();
+  SetUpLogging(LogStyle::kTerminal, /*verbose=*/false);
   try {
     Run({argv, static_cast<size_t>(argc)}, console);
   } catch (const Interrupted&) {

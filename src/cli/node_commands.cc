@@ -246,8 +246,8 @@ void AddNodeCommands(CLI::App& app) {
   worker.app
       .add_option("--hand-over", worker.settings.node.hand_over_seconds,
                   "After SIGTERM, exit within this time, even if work is left")
-      ->transform(WholeNumber())
-      ->type_name("SECONDS")
+      ->transform(Duration())
+      ->type_name("TIME")
       ->capture_default_str();
   AddMachineOptions(worker.app, worker.settings.machine, "of this worker");
   AddCacheOptions(worker.app, worker.settings.node.cache, "of this worker");

@@ -179,10 +179,12 @@ CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
   AddCredentialsOption(command, settings.credentials);
   command
       .add_option("--patience", settings.patience_seconds,
-                  "Give up after this long without a leader (default: 10 to connect, 30 to submit, 300 to "
+                  "Give up after this long without a leader (default: 10s to connect, 30s to submit, 5m to "
                   "follow a job) or, without --cluster, with a failing store")
+      ->transform(CLI::Validator(
+          [](std::string& text) { return CLI::Number(text).empty() ? "" : Duration()(text); }, ""))
       ->check(CLI::PositiveNumber.description(""))
-      ->type_name("SECONDS")
+      ->type_name("TIME")
       ->group("Running");
   return cluster;
 }

@@ -45,6 +45,7 @@ arrow::Result<Moves> Decode(std::string bytes, const std::function<bool(uint64_t
   }
   return moves;
 } catch (const std::exception& damage) {
+  BlameMemoryLimit(damage);
   return arrow::Status::Invalid(damage.what());
 }
 

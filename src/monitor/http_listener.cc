@@ -9,6 +9,7 @@
 #include <asio/write.hpp>
 
 #include "base/error.h"
+#include "base/process_limits.h"
 #include "net/listen.h"
 
 namespace nearjoin {
@@ -17,6 +18,7 @@ namespace {
 using asio::ip::tcp;
 
 constexpr size_t kMaxConnections = 256;
+constexpr size_t kFilesForEachConnection = 8;  // The rest are for the node itself.
 constexpr size_t kMaxThreads = 64;
 constexpr size_t kMaxRequestBytes = 64 << 10;
 constexpr std::chrono::seconds kLongestRequest{10};  // From its first byte.
@@ -87,7 +89,7 @@ void HttpListener::Accept() {
 // A sound peer is done at once, so the oldest connection is the one to lose.
 bool HttpListener::MakeRoom() {
   connections_.remove_if(std::mem_fn(&std::weak_ptr<Connection>::expired));
-  if (connections_.size() < kMaxConnections) return true;
+  if (connections_.size() < std::min(kMaxConnections, OpenFileLimit() / kFilesForEachConnection)) return true;
   const auto oldest =
       std::ranges::find_if(connections_, [](const auto& one) { return one.lock()->waits_for_peer; });
   if (oldest == connections_.end()) return false;

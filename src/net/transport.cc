@@ -9,6 +9,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/process_limits.h"
 #include "net/listen.h"
 
 namespace nearjoin {
@@ -20,6 +21,8 @@ using namespace std::chrono_literals;
 constexpr std::string_view kClientPrefix = "client/";
 constexpr auto kFirstBackoff = 10ms;
 constexpr auto kLongestBackoff = 1000ms;
+// The rest are for nodes and the store.
+constexpr uint64_t kFilesForEachGuest = 4;
 constexpr auto kTick = 100ms;
 // A longer gap between two ticks is a pause, in which bytes may have come unseen.
 constexpr auto kLongestTick = 250ms;
@@ -87,7 +90,7 @@ void Transport::AcceptNext() {
   const asio::any_io_executor strand = asio::make_strand(loop_);
   acceptor_.async_accept(strand, [this](const asio::error_code& error, tcp::socket socket) {
     if (!error) {
-      std::make_shared<Connection>(std::move(socket), shared_)->Accept();
+      Admit(std::make_shared<Connection>(std::move(socket), shared_));
       return AcceptNext();
     }
     // Most likely there are no file descriptors left, and trying again at once would spin.
@@ -95,6 +98,19 @@ void Transport::AcceptNext() {
     accept_pause_.expires_after(kLongestBackoff);
     accept_pause_.async_wait([this](const asio::error_code&) { AcceptNext(); });
   });
+}
+
+// A client calls again when it loses its connection, and most questions take a moment, so the oldest goes.
+void Transport::Admit(const std::shared_ptr<Connection>& guest) {
+  std::unique_lock lock(mutex_);
+  guests_.push_back(guest);
+  guest->Accept();
+  if (guests_.size() <= OpenFileLimit() / kFilesForEachGuest) return;
+  const auto oldest = guests_.front();
+  guests_.erase(guests_.begin());
+  Warn("callers take turns, since they would use up the open files; raise `ulimit -n`");
+  lock.unlock();
+  oldest->Close(Error(ErrorKind::kUnavailable, "too many others call"));
 }
 
 void Transport::Send(const Address& to, Frame frame) {
@@ -163,6 +179,7 @@ void Transport::OnOpen(Connection& connection) {
   peer.route = &connection;
   peer.backoff = 0ms;
   if (!was_accepted) return;
+  if (!connection.from_client()) std::erase(guests_, connection.shared_from_this());
   if (const auto older = std::exchange(peer.accepted, connection.shared_from_this())) {
     lock.unlock();
     older->Close(Error(ErrorKind::kUnavailable, "it connected anew"));
@@ -189,6 +206,7 @@ void Transport::OnClose(Connection& connection, const Error& cause) {
   std::unique_lock lock(mutex_);
   if (connection.peer.empty() || IsClient(connection.peer)) {
     peers_.erase(connection.peer);
+    std::erase(guests_, connection.shared_from_this());
     if (cause.kind() != ErrorKind::kUnavailable) Warn(std::format("dropped a caller: {}", cause.what()));
     return;
   }

@@ -17,6 +17,7 @@
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
+#include <vector>
 
 #include "base/arithmetic.h"
 #include "net/connection.h"
@@ -66,6 +67,7 @@ class Transport : private Connection::Observer {
   using Clock = std::chrono::steady_clock;
 
   void AcceptNext();
+  void Admit(const std::shared_ptr<Connection>& guest);
   void KeepTime();
   // These three run under the mutex. The first is a clock that all but stops while the loop does not run, or
   // the receiver holds up a connection.
@@ -91,6 +93,7 @@ class Transport : private Connection::Observer {
   mutable std::mutex mutex_;
   // Under the mutex.
   std::unordered_map<Address, Peer> peers_;
+  std::vector<std::shared_ptr<Connection>> guests_;  // Clients, and callers yet to show a key. Oldest first.
   uint64_t clients_seen_ = 0;
   Clock::time_point next_warning_;
   Clock::time_point ticked_at_ = Clock::now();

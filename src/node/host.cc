@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
@@ -11,9 +10,7 @@
 #include <chrono>
 #include <csignal>
 #include <ctime>
-#include <latch>
 #include <limits>
-#include <new>
 #include <random>
 #include <utility>
 
@@ -31,18 +28,6 @@ constexpr size_t kMostNetworkThreads = 8;
 constexpr int kWorkNiceness = 5;
 constexpr std::chrono::seconds kTimeToFlush{1};
 
-// On Linux each thread has its own priority. The latch keeps any thread from taking two of these tasks.
-void LowerPriority(Pool& pool) {
-  const auto all = std::make_shared<std::latch>(pool.width() + 1);
-  for (size_t thread = 0; thread < pool.width(); ++thread) {
-    pool.Post([all] {
-      std::ignore = nice(kWorkNiceness);
-      all->arrive_and_wait();
-    });
-  }
-  all->arrive_and_wait();
-}
-
 double SecondsOn(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -53,9 +38,6 @@ std::optional<Error> Attempt(const std::function<void()>& work) {
   try {
     work();
     return std::nullopt;
-  } catch (const std::bad_alloc&) {
-    return Error(ErrorKind::kUnavailable, "the machine ran out of memory",
-                 "set --memory to what the machine really has free");
   } catch (const std::exception& exception) {
     return Error::From(exception);
   }
@@ -176,15 +158,12 @@ struct Host::Draining {
 Host::Host(const HostOptions& options)
     : scratch_(OpenDisk(options.scratch.folder), options.scratch.most_bytes.value_or(0)),
       store_(OpenStore(options.served)),
-      compute_pool_(options.threads),
-      store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)),
+      compute_pool_(options.threads, options.work_gives_way ? kWorkNiceness : 0),
+      store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads),
+                  options.work_gives_way ? kWorkNiceness : 0),
       lease_pool_(options.threads > 0 && options.network ? 1 : 0) {
   if (options.cache.most_bytes > 0)
     cache_ = std::make_unique<Cache>(options.cache.folder, options.cache.most_bytes);
-  if (options.work_gives_way && options.threads > 0) {
-    LowerPriority(compute_pool_);
-    LowerPriority(store_pool_);
-  }
   if (!options.network) return;
   network_ = std::make_unique<Network>(
       loop_, *options.network,

@@ -10,9 +10,10 @@ namespace nearjoin {
 
 void ArrowFile::ThrowCause(const std::exception& symptom) {
   if (const std::lock_guard lock(mutex_); store_failure_) std::rethrow_exception(store_failure_);
+  BlameMemoryLimit(symptom);
   const Error error = Error::From(symptom);
-  if (error.kind() != ErrorKind::kInternal) throw Error(error);
-  throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", object_.url, error.what()),
+  if (error.kind() != ErrorKind::kInternal && !error.lacks_memory()) throw Error(error);
+  throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", object_.url, symptom.what()),
               "check that the file is complete and undamaged");
 }
 

@@ -146,13 +146,7 @@ void Serve(const std::shared_ptr<Errands>& errands) {
 // Each thread that calls has its own, which inherits its priority.
 class SpareThread {
  public:
-  SpareThread() {
-    try {
-      std::thread(Serve, errands_).detach();
-    } catch (const std::system_error& error) {
-      throw Error(ErrorKind::kUnavailable, std::format("cannot start a thread: {}", error.what()));
-    }
-  }
+  SpareThread() { std::thread(Serve, errands_).detach(); }
   ~SpareThread() {
     const std::lock_guard lock(errands_->mutex);
     errands_->left_at = Now();
@@ -205,7 +199,11 @@ bool Applies(const std::string& url) {
 void Run(const std::string& url, std::function<void()> call, double least_seconds) {
   thread_local std::optional<SpareThread> spare;
   experience.Admit(url);
-  if (!spare) spare.emplace();
+  try {
+    if (!spare) spare.emplace();
+  } catch (const std::system_error&) {
+    return call();  // No thread is to be had, and a call with no deadline is better than none.
+  }
   const std::optional<double> silence = spare->Run(url, std::move(call), least_seconds);
   if (!silence) return;
   spare.reset();

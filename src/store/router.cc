@@ -70,7 +70,11 @@ class RoutedUpload final : public Upload {
     try {
       if (deadline::Applies(url_)) WithDeadline(url_, [state = state_] { state->Drop(); });
     } catch (const Error&) {
-      std::thread([state = std::move(state_)] { state->Drop(); }).detach();
+      try {
+        std::thread([state = std::move(state_)] { state->Drop(); }).detach();
+      } catch (const std::system_error&) {
+        return;  // No thread is to be had, so the state has gone on this one.
+      }
     }
   }
 

@@ -27,7 +27,15 @@ size_t S3PartBytes(size_t earlier_parts) {
 std::string PartSender::Send(std::string bytes) {
   const size_t most = std::min(kMostPartsUnderWay, kMostBytesUnderWay / S3PartBytes(count()));
   const int number = static_cast<int>(count()) + 1;
-  under_way_.push_back(std::async(std::launch::async, &PartSender::Upload, this, number, std::move(bytes)));
+  const auto send = [this, number, part = std::make_shared<std::string>(std::move(bytes))] {
+    return Upload(number, std::move(*part));
+  };
+  try {
+    under_way_.push_back(std::async(std::launch::async, send));
+  } catch (const std::system_error&) {
+    under_way_.push_back(std::async(std::launch::deferred, send));  // No thread is to be had.
+    under_way_.back().wait();
+  }
   return under_way_.size() >= most ? AwaitOldest() : "";
 }
 

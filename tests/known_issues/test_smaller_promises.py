@@ -78,8 +78,3 @@ def test_planning_very_many_files_stays_within_memory(start_cluster, tmp_path, t
     with setting_up():
         peaks = peaks_on_many_files(start_cluster, tmp_path, 50_000 if trigger else 500, 150)
     assert peaks[-1] <= 150
-
-
-@known_issue("this option is read as a plain number, unlike other times")
-def test_patience_takes_a_unit(nearjoin, small_tables, tmp_path, trigger):
-    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--patience", "2m" if trigger else 120)

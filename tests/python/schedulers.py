@@ -134,7 +134,8 @@ def connect(address):
     if address.startswith("spark://"):
         from pyspark.sql import SparkSession
 
-        settings = {"spark.task.cpus": 2, "spark.executor.cores": 2, "spark.ui.enabled": False}
+        # Each executor then takes all that its machine offers, which is less than the machine has.
+        settings = {"spark.task.cpus": 2, "spark.ui.enabled": False}
         return partial(
             nearjoin.spark_cluster, SparkSession.builder.master(address).config(map=settings).getOrCreate()
         )

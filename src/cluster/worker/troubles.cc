@@ -17,7 +17,7 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
 
 void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   const double now = runtime_.Now();
-  if (error.kind() == ErrorKind::kUnavailable) {
+  if (error.kind() == ErrorKind::kUnavailable && !error.lacks_memory()) {
     if (trouble_ != error.what()) spdlog::warn("trying again: {}", error.what());
     // A call that was given up has been trouble since it began, and the next may take as long.
     const double silence = runtime_.store().UnansweredUrl().empty() ? 0 : kStoreDeadlineSeconds;

@@ -50,6 +50,7 @@ auto NamingFile(const std::string& url, const Read& read) {
   } catch (const Unusable& cause) {
     throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", url, cause.what()), cause.hint());
   } catch (const std::exception& damage) {
+    BlameMemoryLimit(damage);
     throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", url, Quote(damage.what())),
                 "the file is damaged, or uses a feature that nearjoin lacks; write it again");
   }

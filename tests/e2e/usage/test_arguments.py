@@ -147,3 +147,8 @@ def test_a_relative_path_in_a_folder_whose_name_is_not_utf8_is_refused(nearjoin,
     ]
     assert "is not UTF-8" in nearjoin.run(*job, "--out", "out", cwd=folder, code=USAGE).stderr
     nearjoin.run(*job, "--out", tmp_path / "out", cwd=folder)
+
+
+@pytest.mark.parametrize(("time", "code"), [("2m", 0), ("10s", 0), ("0.25", 0), ("6M", USAGE), ("0s", USAGE)])
+def test_patience_is_a_time(nearjoin, small_tables, tmp_path, time, code):
+    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--patience", time, code=code)
