@@ -14,7 +14,7 @@ from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
 from nearjoin._process import NOTE_OF_EXIT, NOTE_OF_OFFER, Report, if_interrupted, run
 from nearjoin._result import Inputs, Result
-from nearjoin._storage import can_be_scratch, keep_after_the_cluster, temporary_folder
+from nearjoin._storage import HAND_OVER_SUFFIX, can_be_scratch, keep_after_the_cluster, temporary_folder
 
 
 @dataclass(frozen=True)
@@ -61,7 +61,10 @@ def join(
     scratch = options.pop("scratch", None)
     iceberg = as_output(out, options)
     for_iceberg = iceberg.arguments(tables) if iceberg else {}
-    with ExitStack() as after_the_job, temporary_folder(scratch, for_cluster=cluster is not None) as folder:
+    with (
+        ExitStack() as after_the_job,
+        temporary_folder(scratch, for_cluster=cluster is not None, suffix=HAND_OVER_SUFFIX) as folder,
+    ):
         if cluster is None and scratch is not None and can_be_scratch(folder, options.get("scratch_size")):
             options["scratch"] = scratch
         target = out if out is not None else folder.url("result.parquet")

@@ -34,6 +34,7 @@ PASSING_FAULT = re.compile(
     r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|INTERNAL_FAILURE|REQUEST_TIMEOUT"
     r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
 )
+HAND_OVER_SUFFIX = ".nearjoin-hand-over"  # No late write of a node makes such a folder anew.
 
 _REPORTED: set[str] = set()
 
@@ -161,9 +162,9 @@ def _reported_in(folder: str) -> list[str]:
 
 
 @contextmanager
-def private_folder(prefix: str, parent: str | None, guard: Sequence[str]) -> Iterator[str]:
+def private_folder(prefix: str, parent: str | None, guard: Sequence[str], suffix: str = "") -> Iterator[str]:
     """If Python ends, the command `guard` gets the folder as its last argument."""
-    folder = os.path.abspath(tempfile.mkdtemp(prefix=prefix, dir=parent))
+    folder = os.path.abspath(tempfile.mkdtemp(suffix, prefix, parent))
     with if_python_ends(*guard, folder), _removed_after(folder, lambda: _remove(os.path.realpath(folder))):
         yield folder
 
@@ -203,12 +204,12 @@ def _removed_after(url: str, remove: Callable[[], object]) -> Iterator[None]:
 
 @contextmanager
 def temporary_folder(
-    parent: Location | None, *, for_cluster: bool = False, prefix: str = "nearjoin-"
+    parent: Location | None, *, for_cluster: bool = False, prefix: str = "nearjoin-", suffix: str = ""
 ) -> Iterator[HandOverFolder]:
     """Below `parent`, or else in the system's place for temporary files."""
     place = None if parent is None else plain_url(parent)
     if place is None or not place.startswith(S3_SCHEME):
-        with private_folder(prefix, place, ["rm", "-rf", "--"]) as folder:
+        with private_folder(prefix, place, ["rm", "-rf", "--"], suffix) as folder:
             if for_cluster and place is not None:  # It may run as another user of the parent's group.
                 with suppress(OSError):
                     os.chown(folder, -1, os.stat(place).st_gid)

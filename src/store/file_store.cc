@@ -33,6 +33,8 @@ using posix::StatusOf;
 
 // A leading dot hides a file from globs and from Parquet and Delta readers.
 constexpr std::string_view kTemporaryPrefix = ".nearjoin-tmp-";
+// Only Python makes such a folder. Once it has removed one, nobody would do so again.
+constexpr std::string_view kHandOverSuffix = ".nearjoin-hand-over";
 
 // Inode and device numbers differ between the machines that mount a shared file system, and the change
 // time moves with our own links and renames, so neither is part of the version.
@@ -184,6 +186,10 @@ class Folders {
     if (!folder.has_relative_path() || (exists && IsDurable(folder))) return;
     Make(served, folder.parent_path());
     if (!exists) {
+      if (folder.native().ends_with(kHandOverSuffix)) {
+        throw Error(ErrorKind::kInput, std::format("{}/ does not exist", folder.native()),
+                    "it lasts only as long as its call in Python, and every node must see it");
+      }
       // A root may lack the folders above it.
       const ServedRoots all({});
       const Entry entry(served.IsAboveRoot(folder) ? all : served, folder);
