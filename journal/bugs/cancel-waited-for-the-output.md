@@ -13,4 +13,4 @@ A cancel that has given up on the output now proposes its outcome itself, and th
 
 **Cost.** Two small messages a second to each standby while there are jobs. It assumes that nobody restores `--state` during those 10 s, under a running coordinator.
 
-**Still open.** [A leader that was restarted](silent-output-held-the-queue.md) has nobody to tell it.
+**Later.** A leader that was restarted [learns it from the workers](queue-changed-at-a-takeover.md).

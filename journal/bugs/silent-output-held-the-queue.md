@@ -14,7 +14,6 @@ cancel, the job then ends without that call's answer, as it does when the store 
 
 **Cost.** None on a sound store.
 
-**Still open.** A leader that has never seen the output, and [was not told by one that has](cancel-waited-for-the-output.md), waits for it before it reports a cancel. Records that were restored may
-lack a commit which only the output shows. So the cancel is stored and other jobs pass, but `cancel` does not return
-(`tests/known_issues/test_cancel_after_a_restart.py`). Two ways out were weighed, and neither was built. A stored note that some leader saw
-the output would be restored with the records. Workers that still hold the job may have missed its commit. Either could call a committed job cancelled.
+**Limit.** A leader that has never seen the output, and [was not told by one that has](cancel-waited-for-the-output.md), waits for it before it reports a cancel. Records that were restored may
+lack a commit which only the output shows. A stored note that some leader saw the output would be restored with the records.
+Workers that are still at the job [now count as proof](queue-changed-at-a-takeover.md). They may have missed its commit, but then the records have it, since a restore stops them.

@@ -53,6 +53,7 @@ class Matches {
       return truth.lists[query].empty() ? 0 : truth.lists[query].front();
     });
     for (const uint32_t query : queries) Add(truth, query);
+    numbers = std::move(queries);
   }
 
   Matrix queries() const { return {values_.data(), lists.size(), shape_.dims, shape_.is_double}; }
@@ -73,6 +74,7 @@ class Matches {
     return ratings;
   }
 
+  std::vector<uint32_t> numbers;  // In the truth.
   Ragged<uint32_t> lists;
   Ragged<uint32_t> twin_lists;
   std::vector<double> margins;  // The least with which each match's cap reaches the floor.
@@ -353,6 +355,12 @@ Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const Pr
                   .mean_probes = MeanOf(trial.first_probes) + MeanOf(trial.further_probes),
                   .share = trial.share};
   if (recalls.empty()) return quality;
+  for (size_t query = 0, matched = 0; query < sample.lists.size(); ++query) {
+    if (sample.lists[query].empty()) continue;
+    if (const double recall = recalls[matched++]; recall < 1)
+      quality.shortfalls.emplace_back(sample.numbers[query], recall);
+  }
+  std::ranges::sort(quality.shortfalls);
   std::ranges::sort(recalls);
   quality.mean_recall = MeanOf(recalls);
   quality.worst_tenth_recall = WorstTenthOf(recalls);

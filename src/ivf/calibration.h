@@ -30,6 +30,8 @@ struct Quality {
   double mean_recall = 0;
   double standard_error = 0;
   double worst_tenth_recall = 0;
+  std::vector<std::pair<uint32_t, double>>
+      shortfalls;  // The queries that lack a match, in order, with their recalls.
   double mean_probes = 0;
   double share = 0;  // Of the base that a query meets.
 };

@@ -145,7 +145,9 @@ class Records {
       if (output->HasOpenAttempt() || (!is_cut_short && SeesOutput(store_, plan))) continue;
       ledger_.End(output->FindPublished().value_or(is_cut_short ? outcome->status() : Cancelled(plan)));
     }
-    for (const std::string& job_id : retired_) ledger_.Retire(job_id);
+    // A cluster's job stays in the queue until a leader has put it in the history.
+    for (const std::string& job_id : retired_)
+      is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
   }
 
  private:

@@ -17,6 +17,7 @@
 #include "job/turn.h"
 #include "join/query_sample.h"
 #include "plan/status.h"
+#include "plan/steps.h"
 #include "store/url.h"
 #include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
@@ -72,6 +73,18 @@ void NameColumns(const Plan& plan, Report& report) {
   if (base.has_table_version()) report.set_base_version(base.table_version());
   if (plan.exclusions().has_table_version()) report.set_exclude_version(plan.exclusions().table_version());
   report.set_read_16_bit_integers(queries.reads_16_bit_integers() || base.reads_16_bit_integers());
+}
+
+// An index lacks the rows that any of its builds skipped.
+uint64_t ValidBaseRows(const Plan& plan, std::span<const Receipt> receipts, const Report& report) {
+  if (plan.has_index()) return report.result_rows();
+  uint64_t rows = report.base_rows();
+  if (const IndexInput* index = IndexOf(plan)) return std::min(rows, index->table().rows());
+  for (const Receipt& receipt : receipts) {
+    if (receipt.task().step() == FindStep(plan, Step::READ_BASE))
+      rows -= std::min(rows, receipt.skipped_rows());
+  }
+  return rows;
 }
 
 // A job that had nothing to join must not cost the output its rows.
@@ -311,7 +324,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     if (report.has_queries_cut_off())
       report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
     if (receipt.has_recall()) {
-      *report.mutable_recall() = receipt.recall();
+      *report.mutable_recall() = FinalRecall(receipt, receipts);
       if (receipt.recall().lists() == 0) report.set_method("exact");
     }
     report.set_skipped_rows(report.skipped_rows() + receipt.skipped_rows());
@@ -332,6 +345,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
                 kRebuildHint);
   }
   report.set_queries(answered);
+  if (plan.base().spec().skip_invalid()) report.set_base_rows(ValidBaseRows(plan, receipts, report));
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);
   status.set_progress(1);

@@ -9,7 +9,8 @@ namespace nearjoin {
 // hides a job that ran.
 void Remember(History& history, const JobStatus& job);
 
-// The `earlier` history, followed by the `later` one.
-History Continue(History earlier, const History& later);
+// The `later` history, with the jobs that only the `earlier` one has. Those keep their places after the jobs
+// that both have.
+History Continue(const History& earlier, History later);
 
 }  // namespace nearjoin

@@ -1,6 +1,7 @@
 #include "job/ledger.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <format>
@@ -34,6 +35,49 @@ bool IsOfRunId(const JobStatus& status, const std::string& run_id, int64_t submi
   return status.run_id().empty() || run_id.empty() ? status.submitted_us() == submitted_us
                                                    : status.run_id() == run_id;
 }
+
+// What the name of a record of progress tells, so that a listing finds the latest.
+struct ProgressName {
+  uint64_t epoch = 0;
+  uint32_t revision = 0;
+  uint64_t age_ms = 0;
+  bool gives_way = false;
+
+  auto operator<=>(const ProgressName&) const = default;
+};
+
+std::string ProgressPrefix(const std::string& run_id) {
+  return std::format("{:016x}", Hash(RunIdOf(run_id)));
+}
+
+std::optional<ProgressName> FindLatestProgress(Store& store, const std::string& state_url, const Plan& plan) {
+  std::optional<ProgressName> latest;
+  const std::string prefix = ProgressPrefix(plan.run_id());
+  for (const std::string& file : store.ListNames(JobFile(state_url, plan.job_id(), kProgress))) {
+    const std::vector<std::string_view> words = absl::StrSplit(file, '-');
+    if (ProgressName name;
+        words.size() == 6 && words[0] == prefix && absl::SimpleAtoi(words[1], &name.epoch) &&
+        absl::SimpleAtoi(words[2], &name.revision) && absl::SimpleAtoi(words[3], &name.age_ms) &&
+        absl::SimpleAtob(words[4], &name.gives_way))
+      latest = std::max(latest.value_or(name), name);
+  }
+  return latest;
+}
+
+std::string MinWorkersFolder(const std::string& state_url, const Plan& plan) {
+  return std::format("{}/{}.min-workers", JobFile(state_url, plan.job_id(), kWorkingFolder), RunIdOf(plan));
+}
+
+// The plan is stored and may yet run, so nobody may hear that the job was refused.
+void AfterAcceptance(const std::function<void()>& write) {
+  try {
+    write();
+  } catch (const Error& error) {
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
+}
+
+bool IsLaidOut(const Plan& plan) { return !plan.has_opening() && !plan.steps().empty(); }
 
 template <typename Record>
 std::string PackedJson(Record record) {
@@ -118,13 +162,10 @@ void Ledger::Enqueue(const std::string& job_id) const {
 }
 
 void Ledger::PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const {
-  try {
+  AfterAcceptance([&] {
     store_.PutIfAbsent(state_url_ + "/queue/" + job_id,
                        copy_of_plan.empty() ? std::to_string(kBuildGeneration) : copy_of_plan);
-  } catch (const Error& error) {
-    // The plan is stored and may yet run, so nobody may hear that the job was refused.
-    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
-  }
+  });
 }
 
 std::vector<std::string> Ledger::QueuedJobs() const { return ListQueue(false); }
@@ -140,7 +181,7 @@ std::vector<std::string> Ledger::ListQueue(bool only_older) const {
 
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
   auto accepted = Read<Plan>(job_id, kPlan);
-  if (!accepted || (!accepted->has_opening() && !accepted->steps().empty())) return accepted;
+  if (!accepted || IsLaidOut(*accepted)) return accepted;
   auto latest = ReadRevised(*accepted);
   return std::move(latest ? latest : accepted);
 }
@@ -151,7 +192,13 @@ std::optional<Plan> Ledger::ReadNext(const Plan& plan) const {
 
 std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
   std::optional<Plan> latest;
-  while (auto next = ReadNext(latest ? *latest : plan)) latest = std::move(next);
+  std::optional<ProgressName> progress;
+  for (const Plan* current = &plan; auto next = ReadNext(*current);
+       current = &latest.emplace(std::move(*next))) {
+    if (!IsLaidOut(*current)) continue;
+    if (!progress) progress = FindLatestProgress(store_, state_url_, plan);
+    if (progress && progress->revision <= current->revision()) break;
+  }
   return latest;
 }
 
@@ -172,18 +219,53 @@ void Ledger::RequireJob(const std::string& job_id) const {
   if (!store_.Stat(JobFile(state_url_, job_id, kPlan)) && !RestorePlan(job_id)) throw NoPlanError(state_url_);
 }
 
+bool Ledger::StoreIfFirst(Plan& plan) const {
+  plan.set_fingerprint(Hash(CanonicalBytes(plan)));
+  Plan first = WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), plan);
+  if (first.fingerprint() != plan.fingerprint()) return false;
+  plan = std::move(first);
+  return true;
+}
+
 void Ledger::StoreOpened(const Plan& plan) const {
   Require(plan.format_version() == kBuildGeneration, "a plan to be upgraded before it is revised");
   Plan stored = plan;
-  stored.set_fingerprint(Hash(CanonicalBytes(plan)));
-  WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), stored);
+  StoreIfFirst(stored);
+}
+
+Plan Ledger::StoreRevision(Plan plan) const {
+  while (!StoreIfFirst(plan)) TakeNextNumber(plan);
+  return plan;
+}
+
+void Ledger::LowerMinWorkers(const Plan& plan, uint32_t workers) const {
+  AfterAcceptance([&] {
+    store_.Put(std::format("{}/{}", MinWorkersFolder(state_url_, plan), workers), "");
+    DeleteLateFiles(plan.job_id());
+  });
+}
+
+uint32_t Ledger::ReadMinWorkers(const Plan& plan) const {
+  uint32_t fewest = plan.min_workers();
+  for (const std::string& name : store_.ListNames(MinWorkersFolder(state_url_, plan))) {
+    if (uint32_t workers = 0; absl::SimpleAtoi(name, &workers)) fewest = std::min(fewest, workers);
+  }
+  return fewest;
+}
+
+bool Ledger::WasRunning(const Plan& plan) const {
+  const auto latest = FindLatestProgress(store_, state_url_, plan);
+  return latest && !latest->gives_way;
 }
 
 void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
-                          Progress progress) const {
+                          Progress progress, ProgressStamp stamp) const {
   progress.set_format_version(FormatVersionOf(progress));
   progress.set_run_id(run_id);
-  store_.Put(std::format("{}/{:016x}.json", JobFile(state_url_, job_id, kProgress), name), ToJson(progress));
+  store_.Put(std::format("{}/{}-{}-{}-{:.0f}-{:d}-{:016x}.json", JobFile(state_url_, job_id, kProgress),
+                         ProgressPrefix(run_id), stamp.epoch, RevisionOf(run_id),
+                         1000 * progress.report().seconds(), stamp.gives_way, name),
+             ToJson(progress));
   // The clean-up comes after the ending, so either it finds this file, or this finds the ending.
   DeleteLateFiles(job_id);
 }
@@ -247,6 +329,15 @@ int64_t Ledger::LatestClaim(const std::string& out) const {
 void Ledger::SaveHistory(History history) const {
   history.set_format_version(FormatVersionOf(history));
   store_.Put(state_url_ + kHistory, ToJson(history));
+}
+
+std::string Ledger::HistoryVersion() const {
+  try {
+    return store_.Stat(state_url_ + kHistory).value_or(ObjectInfo()).version;
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return "";
+  }
 }
 
 History Ledger::ReadHistory() const {

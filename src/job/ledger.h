@@ -14,6 +14,12 @@ namespace nearjoin {
 
 inline constexpr const char* kAttemptsFolder = "attempts";  // See job/recorded_attempts.h.
 
+// Who saves a record of progress, and why.
+struct ProgressStamp {
+  uint64_t epoch = 0;
+  bool gives_way = false;  // The job leaves its crew unfinished.
+};
+
 // Every method may be repeated, and may race with any other on any node.
 class Ledger {
  public:
@@ -27,9 +33,11 @@ class Ledger {
   std::vector<std::string> QueuedJobs() const;
   // Those that an earlier release accepted, whose markers do not show their turns.
   std::vector<std::string> OlderQueuedJobs() const;
-  // If the job was accepted with an opening or without steps, this is its latest plan.
+  // If the job was accepted with an opening or without steps, this is its current plan.
   std::optional<Plan> ReadPlan(const std::string& job_id) const;
-  // The last of the plans that have followed this one, if any has.
+  // The current plan, if that is a later one than this. A revision may land long after its author has given
+  // it up or been deposed. So the current plan is that of the latest progress, and only without any the last
+  // stored.
   std::optional<Plan> ReadRevised(const Plan& plan) const;
   // The same for an opening that is known to have run. Throws kInput if there is no real plan.
   Plan ReadOpened(const Plan& opening) const;
@@ -39,10 +47,18 @@ class Ledger {
   void RequireJob(const std::string& job_id) const;
   // Of a real plan or a revision. The first to be stored for its run counts.
   void StoreOpened(const Plan& plan) const;
+  // Stores a revision under the first number, from its own on, that no other has. Returns it as stored.
+  Plan StoreRevision(Plan plan) const;
+
+  // A retry may wait for fewer workers than the request did.
+  void LowerMinWorkers(const Plan& plan, uint32_t workers) const;
+  uint32_t ReadMinWorkers(const Plan& plan) const;
 
   // `name` is unique to the call. Leaves nothing if the job has ended, as after a pause or a slow write.
-  void SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
-                    Progress progress) const;
+  void SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name, Progress progress,
+                    ProgressStamp stamp = {}) const;
+  // Whether the job had a crew when its progress was last saved.
+  bool WasRunning(const Plan& plan) const;
   // All the receipts that were saved, and the latest report.
   Progress ReadProgress(const Plan& plan, Pool& store_pool) const;
 
@@ -62,6 +78,8 @@ class Ledger {
   // A history only informs, so one that is damaged counts as empty.
   void SaveHistory(History history) const;
   History ReadHistory() const;
+  // Changes whenever it is saved.
+  std::string HistoryVersion() const;
 
   // Of a job that has ended. Retire does both of the others.
   void Retire(const std::string& job_id) const;
@@ -79,6 +97,7 @@ class Ledger {
   bool RestorePlan(const std::string& job_id) const;
   std::vector<std::string> ListQueue(bool only_older) const;
   std::optional<Plan> ReadNext(const Plan& plan) const;
+  bool StoreIfFirst(Plan& plan) const;
   template <typename Record>
   std::optional<Record> Read(const std::string& job_id, const char* name) const;
   template <typename Record>

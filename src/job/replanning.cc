@@ -111,8 +111,8 @@ bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_t
   return true;
 }
 
-bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<const Machine> machines,
-            double waited_seconds) {
+std::optional<Plan> Replan(Store& store, const Plan& plan, const Progress& progress,
+                           std::span<const Machine> machines, double waited_seconds) {
   const Progress& done = progress.run_id() == plan.run_id() ? progress : Progress::default_instance();
   std::optional<Plan> best;
   Prospect then;
@@ -128,13 +128,12 @@ bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<
   if (CanRunOn(plan, machines)) {
     if (then.seconds_left + slowing * report.reading_seconds() + kRestartSeconds >
         (1 - kWorthARevision) * now.seconds_left)
-      return false;
+      return std::nullopt;
   } else if (then.share_done < now.share_done) {
     const double lost = (1 - then.share_done / now.share_done) * (report.scoring_seconds() - waited_seconds);
-    if (waited_seconds < slowing * lost && then.share_done < now.share_done / 2) return false;
+    if (waited_seconds < slowing * lost && then.share_done < now.share_done / 2) return std::nullopt;
   }
-  Ledger(store, plan.state_url()).StoreOpened(*best);
-  return true;
+  return Ledger(store, plan.state_url()).StoreRevision(std::move(*best));
 }
 
 bool Refit(Store& store, const Plan& plan, Pool& store_pool) {

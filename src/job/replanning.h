@@ -34,11 +34,11 @@ struct Misfit : Error {
 // workers. Throws Misfit if it has no steps, and does not fit.
 bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative);
 
-// Stores the plan's next revision for these machines, and returns true, if that pays. If they can run the
+// Stores the plan's next revision for these machines, and returns it, if that pays. If they can run the
 // plan, the revision must be clearly quicker. If they cannot, and it would lose most of the work so far, the
 // job first waits for the others for as long as that work would take. Throws kUsage if the job does not fit.
-bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<const Machine> machines,
-            double waited_seconds);
+std::optional<Plan> Replan(Store& store, const Plan& plan, const Progress& progress,
+                           std::span<const Machine> machines, double waited_seconds);
 
 // Whichever job first commits a column decides its type. Stores the plan's next revision, and returns true,
 // if one has given the table other types than those of the plan. Throws kUsage if the result cannot take

@@ -162,6 +162,10 @@ Report AfterOpening(Report report) {
 }
 
 void AddCommit(Report& report, double now) {
+  if (report.timeline().empty() && report.seconds() == 0) {
+    report.set_seconds(now);
+    report.set_queued_seconds(now);
+  }
   if (report.timeline().empty() || report.timeline().rbegin()->kind() == Phase::COMMIT) return;
   for (Phase& phase : *report.mutable_timeline() | std::views::filter(IsOpen))
     phase.set_ended_seconds(report.seconds());

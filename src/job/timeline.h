@@ -57,7 +57,8 @@ Report AfterRevision(Report report);
 // them.
 Report AfterOpening(Report report);
 
-// Closes the report's timeline with a commit that ended `now`, unless it is closed or the job never started.
+// Closes the report's timeline with a commit that ended `now`, unless it is closed. A job that never started
+// was queued until then.
 void AddCommit(Report& report, double now);
 
 }  // namespace nearjoin

@@ -1,7 +1,9 @@
 #include "join/query_sample.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/arrow_status.h"
@@ -9,6 +11,7 @@
 #include "ivf/calibration.h"
 #include "ivf/limits.h"
 #include "ivf/sizing.h"
+#include "join/itinerary.h"
 #include "join/score_bounds.h"
 #include "join/stripe.h"
 #include "partition/small_batch.h"
@@ -32,8 +35,29 @@ enum AnswerColumn {
   kFloor,
   kTwinLists,
   kEstimates,
-  kDeviations
+  kDeviations,
+  kHashOfScores
 };
+
+// The seed is hashed, so that the sample has nothing to do with the keys of lists.
+uint64_t SampleKey(const Plan& plan, uint64_t position) { return Hash(position, Hash(plan.spec().seed())); }
+
+std::span<const double> MeritsOf(const Candidates& best, size_t query) {
+  if (best.size() == 0) return {};
+  return ValuesOf<double>(*best.rows, Candidates::kMerit)
+      .subspan(best.offsets[query], best.offsets[query + 1] - best.offsets[query]);
+}
+
+std::span<const double> MatchesAmong(std::span<const double> merits, uint32_t k, double threshold) {
+  return merits.first(
+      std::min<size_t>(k, std::ranges::count_if(merits, [&](double merit) { return merit >= threshold; })));
+}
+
+uint64_t HashOfScores(std::span<const double> merits) {
+  uint64_t hash = 0;
+  for (const double merit : merits) hash = Hash(std::bit_cast<uint64_t>(merit), hash);
+  return hash;
+}
 
 // Each query's list is empty if there are no values.
 template <typename T>
@@ -101,13 +125,11 @@ uint64_t LastSampleKey(const Plan& plan) {
 
 Batch SampleOf(const Plan& plan, const Rows& queries) {
   const uint64_t last_key = LastSampleKey(plan);
-  // The seed is hashed, so that the sample has nothing to do with the keys of lists.
-  const uint64_t seed = Hash(plan.spec().seed());
   const auto positions = queries.positions();
   std::vector<uint32_t> picks;
   std::vector<uint64_t> keys;
   for (uint32_t row = 0; row < positions.size(); ++row) {
-    const uint64_t key = Hash(positions[row], seed);
+    const uint64_t key = SampleKey(plan, positions[row]);
     if (key > last_key) continue;
     picks.push_back(row);
     keys.push_back(key);
@@ -130,18 +152,17 @@ uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
 Batch AnswersOf(const Plan& plan, const Block& block) {
   const JobSpec& spec = plan.spec();
   const Candidates& best = block.best;
-  const auto merits =
-      best.size() > 0 ? ValuesOf<double>(*best.rows, Candidates::kMerit) : std::span<const double>();
   const std::vector<double> thresholds = ThresholdsOf(plan, block.queries);
   const size_t most_kept = DivideUp(kMostSampledMatches, ExpectedSampleSize(plan));
   Ragged<uint32_t> matches;
   std::vector<double> floors;
+  std::vector<uint64_t> hashes;
   for (size_t query = 0; query < best.queries(); ++query) {
-    const auto own = merits.subspan(best.offsets[query], best.offsets[query + 1] - best.offsets[query]);
+    const auto own = MeritsOf(best, query);
     const double threshold = thresholds[query];
     floors.push_back(own.size() < NeighboursSought(spec) ? threshold : std::max(threshold, own.back()));
-    const size_t count = std::min<size_t>(
-        spec.k(), std::ranges::count_if(own, [&](double merit) { return merit >= threshold; }));
+    const size_t count = MatchesAmong(own, spec.k(), threshold).size();
+    hashes.push_back(HashOfScores(own.first(count)));
     const size_t kept = std::min(count, most_kept);
     for (size_t i = 0; i < kept; ++i)
       matches.values.push_back(best.offsets[query] + (2 * i + 1) * count / (2 * kept));
@@ -153,7 +174,7 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
                ByQuery(matches, best.Column<uint32_t>(Candidates::kList)), ToArray(std::move(floors)),
                ByQuery(matches, best.Column<uint32_t>(Candidates::kTwinList)),
                ByQuery(matches, best.Column<double>(Candidates::kEstimate)),
-               ByQuery(matches, best.Column<double>(Candidates::kDeviation))}),
+               ByQuery(matches, best.Column<double>(Candidates::kDeviation)), ToArray(std::move(hashes))}),
       {keys.begin(), keys.end()});
 }
 
@@ -206,7 +227,42 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
   probing.set_mean_probes(quality.mean_probes);
   recall.set_lists(lists.tree().leaves());
   *probing.mutable_rule() = std::move(rule);
+  if (!MayRunShort(plan)) return probing;
+  for (const auto& [number, from_lists] : quality.shortfalls) {
+    probing.add_doubted_keys(KeysOf(*answers)[held_out[number]]);
+    probing.add_doubted_answers(ValuesOf<uint64_t>(*answers, kHashOfScores)[held_out[number]]);
+    probing.add_doubted_recalls(from_lists);
+  }
   return probing;
+}
+
+void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, Receipt& receipt) {
+  const auto& keys = probing.doubted_keys();
+  if (keys.empty()) return;
+  const std::vector<double> thresholds = ThresholdsOf(plan, block.queries);
+  const auto positions = block.queries.positions();
+  for (size_t query = 0; query < positions.size(); ++query) {
+    const auto found = std::ranges::equal_range(keys, SampleKey(plan, positions[query]));
+    const auto number = static_cast<int>(found.begin() - keys.begin());
+    if (!found.empty() &&
+        probing.doubted_answers(number) ==
+            HashOfScores(MatchesAmong(MeritsOf(block.best, query), plan.spec().k(), thresholds[query])))
+      receipt.add_cleared_doubts(number);
+  }
+}
+
+Recall FinalRecall(const Receipt& calibration, std::span<const Receipt> receipts) {
+  Recall recall = calibration.recall();
+  const auto& doubted = calibration.probing().doubted_recalls();
+  if (doubted.empty()) return recall;
+  std::vector<double> recalls(doubted.begin(), doubted.end());
+  recalls.resize(recall.sample_queries(), 1);
+  for (const Receipt& receipt : receipts) {
+    for (const uint32_t number : receipt.cleared_doubts()) recalls.at(number) = 1;
+  }
+  recall.set_mean(std::accumulate(recalls.begin(), recalls.end(), 0.0) / recall.sample_queries());
+  recall.set_worst_tenth(ivf::WorstTenthOf(std::move(recalls)));
+  return recall;
 }
 
 Recall FullRecall() {

@@ -29,6 +29,11 @@ Batch AnswersOf(const Plan& plan, const Block& block);
 Probing Calibrate(const Plan& plan, const StoredLists& lists, const Batch& answers, Pool& pool,
                   Recall& recall);
 
+// The answers cannot tell which queries will run short, and so meet every row. A finished block reports those
+// of the doubted queries that have their true scores, and the job's recall counts them as whole.
+void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, Receipt& receipt);
+Recall FinalRecall(const Receipt& calibration, std::span<const Receipt> receipts);
+
 // What a join reports that was free to approximate, but ran exactly.
 Recall FullRecall();
 

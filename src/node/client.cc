@@ -55,6 +55,8 @@ class Client::Caller : public Node {
     retrying_.clear();
     pinged_.clear();
     unfit_.clear();
+    surveyed_.clear();
+    latest_leader_.Clear();
     obstacle_ = Unreachable("no coordinator answers");
     deferred_ = false;
     warned_ = false;
@@ -73,6 +75,8 @@ class Client::Caller : public Node {
     if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) waited_ = 0;
     if (response.number() == kPingNumber && pinged_.erase(from) > 0 && !outcome_) Submit(from, response);
     if (outcome_ || response.number() != request_.number()) return;
+    if (response.epoch() >= latest_leader_.epoch())
+      latest_leader_ = response.has_cluster() ? response : Response();
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
     if (is_standby) {
@@ -83,9 +87,10 @@ class Client::Caller : public Node {
       Retry(from);
     } else if (response.has_failure()) {
       outcome_ = ToError(response.failure());
-    } else {
+    } else if (!response.may_be_replaced()) {
       outcome_ = response;
     }
+    NoteSurveyed(from);
   }
 
   // Before a submit, which must not outlast what this returns.
@@ -99,6 +104,7 @@ class Client::Caller : public Node {
 
   void OnConnectionLoss(const Address& coordinator, const Error& cause) {
     if (outcome_) return;
+    NoteSurveyed(coordinator);
     if (cause.kind() == ErrorKind::kUsage) refusing_.insert(coordinator);
     if (refusing_.size() == options_.coordinators.size()) {
       outcome_ = Error(cause.kind(), std::format("{}: {}", coordinator, cause.what()), cause.hint());
@@ -112,6 +118,17 @@ class Client::Caller : public Node {
   static Error Unreachable(std::string_view cause) {
     return {ErrorKind::kUnavailable, std::format("cannot reach the cluster: {}", cause),
             "check that a coordinator is running at the address given to --cluster"};
+  }
+
+  // A leader that may have been replaced is believed once the others have had their chance to name a later
+  // epoch.
+  void NoteSurveyed(const Address& coordinator) {
+    surveyed_.insert(coordinator);
+    if (surveyed_.size() == options_.coordinators.size()) BelieveLatestLeader();
+  }
+
+  void BelieveLatestLeader() {
+    if (!outcome_ && latest_leader_.cluster().leading()) outcome_ = latest_leader_;
   }
 
   // One standby's trouble with the store says nothing about the leader, or about a job.
@@ -185,7 +202,8 @@ class Client::Caller : public Node {
       // A coordinator in this process is never out of reach.
       const bool is_at_work = options_.in_process && !deferred_;
       if (!is_at_work && waited_ >= Patience()) {
-        outcome_ = obstacle_;
+        BelieveLatestLeader();
+        if (!outcome_) outcome_ = obstacle_;
         return;
       }
       if (!is_at_work && waited_ >= kWarningSeconds && !std::exchange(warned_, true)) {
@@ -206,6 +224,7 @@ class Client::Caller : public Node {
 
   void RepeatAfterSilence() {
     Later(kSilenceSeconds, [this] {
+      BelieveLatestLeader();
       for (const Address& coordinator : options_.coordinators) {
         if (!options_.in_process) Ask(coordinator);
         if (!pinged_.contains(coordinator)) Ping(coordinator);
@@ -224,6 +243,8 @@ class Client::Caller : public Node {
   double asked_at_ = 0;  // A submit that is repeated keeps its first time.
   std::optional<std::variant<Response, Error>> outcome_;
   std::set<Address> retrying_;
+  std::set<Address> surveyed_;        // They have answered, or are out of reach.
+  Response latest_leader_;            // The survey with the highest epoch.
   std::set<Address> pinged_;          // They get the request when they answer.
   std::set<Address> unfit_;           // Coordinators that cannot use their state folder.
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.

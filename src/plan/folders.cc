@@ -37,9 +37,17 @@ std::string NextRevisionRunIdOf(const Plan& plan) {
   return std::format("{}+{}", RunIdOf(plan), plan.revision() + 1);
 }
 
-void BeginRevision(Plan& plan) {
+void TakeNextNumber(Plan& plan) {
   plan.set_run_id(NextRevisionRunIdOf(plan));
   if (plan.run_id() != RunIdOf(plan)) plan.set_revision(plan.revision() + 1);
+}
+
+uint32_t RevisionOf(const std::string& run_id) {
+  return std::strtoul(run_id.c_str() + RunIdOf(run_id).size(), nullptr, 10);
+}
+
+void BeginRevision(Plan& plan) {
+  TakeNextNumber(plan);
   plan.clear_is_tentative();
   plan.clear_heritage();
 }

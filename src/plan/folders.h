@@ -10,8 +10,9 @@ namespace nearjoin {
 // To the cluster, a job's opening and each revision of its plan are runs of their own. Their ids add a suffix
 // to the one that names the job's folders and its commit, which RunOf gives.
 std::string OpeningRunIdOf(const Plan& plan);
-// Each plan can have one successor, so all who revise it come to the same one.
 std::string NextRevisionRunIdOf(const Plan& plan);
+void TakeNextNumber(Plan& plan);
+uint32_t RevisionOf(const std::string& run_id);
 // It inherits nothing.
 void BeginRevision(Plan& plan);
 std::string RunIdOf(const std::string& run_id);

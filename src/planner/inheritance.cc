@@ -121,6 +121,7 @@ void Inheritance::HandTo(Plan& next) const {
       sum.mutable_keys()->MergeFrom(receipt->keys());
       sum.set_queries(sum.queries() + receipt->queries());
       sum.set_queries_cut_off(sum.queries_cut_off() + receipt->queries_cut_off());
+      sum.mutable_cleared_doubts()->MergeFrom(receipt->cleared_doubts());
       sum.set_balance(sum.balance() + receipt->balance());
       Add(*sum.mutable_counters(), receipt->counters());
       for (const Carry& carry : receipt->carries()) AddCarry(carry, *sum.mutable_carries());

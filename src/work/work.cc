@@ -35,7 +35,9 @@ Yield YieldOf(Product product, Receipt receipt = {}) {
           [product = std::move(product)](const Findings& /*findings*/) { return product; }};
 }
 
-Yield YieldOf(const Batch& rows) { return YieldOf(Product{{Selection::ROWS, KeyedRows(rows)}}); }
+Yield YieldOf(const Batch& rows, Receipt receipt = {}) {
+  return YieldOf(Product{{Selection::ROWS, KeyedRows(rows)}}, std::move(receipt));
+}
 
 void IgnoringErrors(const std::function<void()>& calls) {
   try {
@@ -71,6 +73,13 @@ ListCounts CountsIn(const Batch& counts) {
   ListCounts sums;
   sums.AddBatch(*counts);
   return sums;
+}
+
+Receipt ReceiptOf(const Probing& probing) {
+  Receipt receipt;
+  *receipt.mutable_probing() = probing;
+  *receipt.mutable_recall() = probing.recall();
+  return receipt;
 }
 
 void SetLoads(const std::vector<float>& loads, Receipt& receipt) {
@@ -113,7 +122,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
   // be from an earlier job, and its loads must be predicted for this job's queries.
   if (const auto known = findings.rows.find(step.kind());
       known != findings.rows.end() && !input && step.kind() != Step::DEAL_BASE && !plan_.has_index())
-    return YieldOf(known->second);
+    return YieldOf(known->second, step.kind() == Step::CALIBRATE ? ReceiptOf(*findings.probing) : Receipt());
   if (step.kind() != Step::SAMPLE_BASE && task.step() < FindStep(plan_, Step::TRAIN)) {
     const auto read_earlier = [this] {
       return ReadLists(resources_.store, plan_.index().earlier_lists_url());
@@ -331,10 +340,10 @@ Yield Work::DealBase(Step::Kind kind, const Findings& findings, std::span<const 
 Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
   if (const Receipt& known = plan_.heritage().calibration(); known.has_probing())
     return YieldOf(BytesProduct(known.probing().SerializeAsString()), known);
-  Receipt receipt;
-  const Probing probing =
-      Calibrate(plan_, findings.trained->stored(), answers, pool(), *receipt.mutable_recall());
-  *receipt.mutable_probing() = probing;
+  Recall recall;
+  Probing probing = Calibrate(plan_, findings.trained->stored(), answers, pool(), recall);
+  *probing.mutable_recall() = recall;
+  Receipt receipt = ReceiptOf(probing);
   if (probing.has_rule() && findings.base_deal && plan_.fleet().workers() > 1) {
     const ivf::Router router(findings.lists(), MetricOf(plan_.spec()), probing.rule().spread_weight());
     const ivf::FirstRound first = router.Probe(Rows{answers}.vectors(), probing.rule(), pool());
@@ -519,6 +528,7 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
     }
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
     yield.receipt.set_queries_cut_off(QueriesCutOff(plan_.spec(), block));
+    if (findings.probing) ClearDoubts(plan_, *findings.probing, block, yield.receipt);
   }
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
   const uint64_t handed_on = step.writes_result() && yield.make_product ? findings.Deals() : 0;

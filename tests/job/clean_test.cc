@@ -22,6 +22,25 @@ class AgedStore : public MemoryStore {
   }
 };
 
+TEST(Clean, LeavesAClustersEndedJobInTheQueueForItsLeader) {
+  MemoryStore store;
+  const Ledger ledger(store, "/state");
+  Plan plan;
+  plan.set_job_id("job");
+  ledger.Accept(plan);
+  ledger.SaveProgress("job", "", 1, {});
+  JobStatus ending;
+  ending.set_job_id("job");
+  ending.set_state(JobStatus::CANCELLED);
+  ledger.End(ending);
+  Pool pool;
+  CleanRequest request;
+  request.state_url = "/state";
+  request.dry_run = false;
+  EXPECT_THAT(Clean(store, request, pool).deleted, SizeIs(1));
+  EXPECT_THAT(ledger.QueuedJobs(), ElementsAre("job"));
+}
+
 TEST(ExpireRecords, KeepsWhatIsRecentUnfinishedOrNeededToCleanAnOutput) {
   AgedStore store;
   const Ledger ledger(store, "/state");

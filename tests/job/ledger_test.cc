@@ -81,6 +81,29 @@ TEST_F(LedgerTest, ReceiptsCountOnlyForThePlanThatMadeThem) {
   EXPECT_EQ(ledger.ReadProgress(revise_for(2), pool).receipts_size(), 0);
 }
 
+TEST_F(LedgerTest, TheCurrentPlanIsThatOfTheLatestLeadersProgress) {
+  Plan first = PlanOf("run");
+  first.add_steps();
+  ledger.Accept(first);
+  const auto revise_for = [&](uint32_t workers) {
+    Plan next = first;
+    BeginRevision(next);
+    next.mutable_fleet()->set_workers(workers);
+    return ledger.StoreRevision(next).run_id();
+  };
+  ledger.SaveProgress("job", "run", 1, {}, {.epoch = 2});
+  ledger.SaveProgress("job", revise_for(1), 2, {}, {.epoch = 1});
+  EXPECT_FALSE(ledger.ReadRevised(first));
+  EXPECT_EQ(revise_for(2), "run+2");
+  EXPECT_EQ(revise_for(2), "run+2");
+  ledger.SaveProgress("job", "run+2", 3, {}, {.epoch = 2});
+  EXPECT_EQ(revise_for(3), "run+3");
+  EXPECT_EQ(ledger.ReadRevised(first).value().fleet().workers(), 2);
+  EXPECT_TRUE(ledger.WasRunning(first));
+  ledger.SaveProgress("job", "run+2", 4, {}, {.epoch = 2, .gives_way = true});
+  EXPECT_FALSE(ledger.WasRunning(first));
+}
+
 TEST_F(LedgerTest, ARecordOfALaterFormatIsRefusedByItsVersion) {
   for (const char* json : {R"({"format_version": 99, "job_id": "job", "new_field": 1})",
                            R"({"format_version": 99, "steps": "of another type now"})"}) {

@@ -178,7 +178,7 @@ BUGS = [
         "a plan that outlives its workers",
         "src/job/replanning.cc",
         "  std::optional<Plan> best;\n",
-        "  std::optional<Plan> best;\n  if (!machines.empty()) return false;\n",
+        "  std::optional<Plan> best;\n  if (!machines.empty()) return best;\n",
         "uneven-workers",
     ),
     Bug(

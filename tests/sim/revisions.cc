@@ -103,7 +103,11 @@ void Revisions::ReviseAsRival(const std::string& job_id) {
   std::vector<Plan> revisions;
   ListRevisions(plan, ledger.ReadProgress(plan, pool), machines,
                 [&](Plan next) { revisions.push_back(std::move(next)); });
-  ledger.StoreOpened(dice_.Pick(revisions));
+  const Plan stored = ledger.StoreRevision(dice_.Pick(revisions));
+  // The next leader takes it only if the rival, in the latest epoch, got as far as saving some progress.
+  Leadership lead;
+  ReadRecord(world_.store, std::string(kStateUrl) + "/leader.json", lead);
+  if (dice_.Chance(0.8)) ledger.SaveProgress(job_id, stored.run_id(), dice_.Next(), {}, {lead.epoch()});
   if (dice_.Chance(0.8)) UpsetLeader();
 }
 

@@ -83,7 +83,8 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
 
 void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link, double bytes) {
   const Weather& weather = world_.weather;
-  if (world_.store_requests >= weather.store_requests) {
+  if (world_.store_requests >= weather.store_requests ||
+      (weather.throttles_writes && verb.starts_with("PUT"))) {
     ++times_overloaded_;
     ++world_.slow_downs;
     Travel(verb, url);

@@ -36,6 +36,7 @@ struct Weather {
 
   double link_bytes_per_second = kUnlimited;  // Of each machine, in each direction.
   double store_bytes_per_second = kUnlimited;
+  bool throttles_writes = false;       // Each is answered with "slow down".
   double store_requests = kUnlimited;  // In flight. Any more are answered with "slow down".
   // One object in so many, by its name, lies on a shard that is slower than the rest.
   uint32_t shards = 1;

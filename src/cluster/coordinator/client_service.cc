@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "job/commit.h"
+#include "job/ledger.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
@@ -98,17 +99,25 @@ Detached ClientService::OnRequest(Address client, Request request) {
   } catch (const Error& error) {
     *(MayPass(error) ? response.mutable_try_again() : response.mutable_failure()) = ToFailure(error);
   }
+  const auto remember = [&](const Failure& failure) {
+    JobStatus refusal = StatusOf(submit, runtime_.WallMicros());
+    refusal.set_state(JobStatus::REFUSED);
+    *refusal.mutable_failure() = failure;
+    queue_.Remember(refusal);
+  };
   // A refusal is final, and a later leader may have accepted the job meanwhile.
   if (response.has_failure() && !co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
+  if (response.has_failure() && request.has_submit()) {
+    // It has no place in the stored queue, so only the history shows it to the next leader.
+    remember(response.failure());
+    co_await queue_.AwaitHistory().Within(scope_.life());
+    if (!co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
+  }
   if (request.has_submit()) callers = pending_.extract(key).mapped().callers;
   Send(callers, response);
   // A client that is told to try again may give up. If the job is accepted after all, that hides this entry.
-  if (!request.has_submit() || !(response.has_failure() || response.has_try_again())) co_return;
-  if (response.has_try_again() && queue_.Knows(submit.job_id())) co_return;
-  JobStatus refusal = StatusOf(submit, runtime_.WallMicros());
-  refusal.set_state(JobStatus::REFUSED);
-  *refusal.mutable_failure() = response.has_failure() ? response.failure() : response.try_again();
-  queue_.Remember(refusal);
+  if (request.has_submit() && response.has_try_again() && !queue_.Knows(submit.job_id()))
+    remember(response.try_again());
 }
 
 void ClientService::Send(const std::vector<Caller>& callers, const Response& response) {
@@ -193,6 +202,12 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   if (refusal) admission = co_await Refuse(pending, *refusal);
   // A job without an id may take up an interrupted one, whose deadline no longer holds.
   if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
+  if (!admission->ending && admission->plan.steps().empty() &&
+      submit.min_workers() < admission->plan.min_workers()) {
+    co_await scope_.Try(
+        WithValue(std::bind_front(&Ledger::LowerMinWorkers, Ledger(runtime_.store(), queue_.state_url()),
+                                  admission->plan, submit.min_workers())));
+  }
   QueuedJob* job = Enqueue(*admission);
   if (job != nullptr) job->min_workers = std::min(job->min_workers, submit.min_workers());
   const JobStatus status = job != nullptr ? hooks_.status_of(*job) : *admission->ending;
@@ -294,6 +309,7 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
   QueuedJob& job = queue_.Add(std::move(admission.plan));
   job.is_new |= is_new;
   job.has_seen_output |= admission.is_new;
+  job.is_taken_over |= !job.has_seen_output;
   return &job;
 }
 

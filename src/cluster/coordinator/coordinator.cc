@@ -108,6 +108,7 @@ class Coordinator : public Node {
     if (news == Roster::News::kStale) return;
     if (news == Roster::News::kOutsider)
       return Note(std::format("worker {} sits out: {}", worker, roster_.outsiders().at(worker).cause));
+    if (election_) election_->OnWorkerFollows(roster_.members().at(worker).latest.orders_epoch());
     if (news == Roster::News::kRestarted) Lose(worker, previous);
     if (news != Roster::News::kSame) {
       if (previous != 0) Note(std::format("worker {} is back", worker));
@@ -152,6 +153,8 @@ class Coordinator : public Node {
       response.set_asked_us(runtime_.WallMicros() - request.age_us());
     } else if (request.has_survey()) {
       *response.mutable_cluster() = Survey();
+      response.set_epoch(roster_.epoch());
+      response.set_may_be_replaced(leader_ && election_ && !election_->is_sure());
     } else {
       response.mutable_not_leader();
     }

@@ -16,8 +16,7 @@ constexpr int64_t kLastOfAll = int64_t{std::numeric_limits<int32_t>::min()} - 1;
 
 // Names the rows that a job would replace.
 std::pair<std::string_view, std::string_view> RowsOf(const QueuedJob& job) {
-  const Plan& plan = *job.plan;
-  return {plan.real_out().empty() ? plan.spec().out() : plan.real_out(), plan.spec().partition().value()};
+  return {job.real_out, job.plan->spec().partition().value()};
 }
 
 int Suitability(const Plan& plan, const Heartbeat& worker) {
@@ -83,8 +82,10 @@ std::vector<Crews::Candidate> Crews::Rank(double now) const {
   }
   std::ranges::stable_sort(line, {}, [&](const Candidate& each) {
     const auto& [job, claim] = each;
+    // An earlier leader may have passed a job's workers on because all its work was done.
+    const bool may_be_done = job->was_running && !claim.held;
     return std::tuple(-claim.priority, job->has_crew() ? seats_.at(job->id()).number : seats_taken_,
-                      -static_cast<int64_t>(claim.held.value_or(0)),
+                      !may_be_done, -static_cast<int64_t>(claim.held.value_or(0)),
                       claim.priority == kLastOfAll ? job->rest.began() : 0, job->place());
   });
   return line;

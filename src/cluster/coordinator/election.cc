@@ -10,7 +10,7 @@
 namespace nearjoin {
 namespace {
 
-constexpr double kReadsToARenewal = 3;
+constexpr double kCallsToARenewal = 3;
 // After so many failures in a row, with no "slow down" among them, the leader is cut off from the store.
 constexpr int kMostFailedRounds = 10;
 constexpr double kAwakeSeconds = 2 * kBusyTakeOverSeconds;
@@ -168,7 +168,24 @@ Detached Election::Run() {
   }
 }
 
+void Election::OnWorkerFollows(uint64_t epoch) {
+  if (epoch_ && epoch > *epoch_ && !is_sure()) Become(std::nullopt);
+}
+
+Future<bool> Election::StoreTakesWrites() {
+  const double began = runtime_.Now();
+  const uint64_t overloads = runtime_.store().TimesOverloaded();
+  co_await scope_.Try([&store = runtime_.store(), url = RecordUrl(state_url_),
+                       json = ToJson(seen_)] { return store.PutIfAbsent(url, json); },
+                      Scope::Lane::kLease);
+  slowest_call_seconds_ = std::max(slowest_call_seconds_, runtime_.Now() - began);
+  co_return runtime_.store().TimesOverloaded() == overloads;
+}
+
 Future<std::optional<uint64_t>> Election::Consider() {
+  // A store may limit writes apart from reads, and then the silence says nothing about the leader.
+  const bool is_silent = !epoch_ && seen_.beat() != 0 && runtime_.Now() - seen_at_ > kBusyTakeOverSeconds / 2;
+  if (is_silent && !co_await StoreTakesWrites()) seen_at_ = runtime_.Now();
   const double read_from = runtime_.Now();
   Leadership record;
   try {
@@ -185,11 +202,12 @@ Future<std::optional<uint64_t>> Election::Consider() {
     throw;
   }
   const double now = runtime_.Now();
+  read_at_ = read_from;
   if (std::exchange(seen_, record).beat() != record.beat()) {
     seen_at_ = now;
-    slowest_read_seconds_ = 0;
+    slowest_call_seconds_ = 0;
   }
-  slowest_read_seconds_ = std::max(slowest_read_seconds_, now - read_from);
+  slowest_call_seconds_ = std::max(slowest_call_seconds_, now - read_from);
   if (epoch_ && record.epoch() <= *epoch_) co_return epoch_;
   Become(std::nullopt);
   roster_.Inherit(record.expected_workers());
@@ -199,7 +217,7 @@ Future<std::optional<uint64_t>> Election::Consider() {
 
   // A leader that reaches the store, but few of the workers, is of no use.
   if (roster_.alive() <= 2 * record.workers()) outnumbered_since_ = now;
-  const double allowance = kReadsToARenewal * slowest_read_seconds_;
+  const double allowance = kCallsToARenewal * slowest_call_seconds_;
   const bool outnumbers = read_from - outnumbered_since_ > kTakeOverSeconds + allowance;
   const bool answers = !record.address().empty() &&
                        runtime_.SilentFor(record.address()) < kTakeOverSeconds - kRenewSeconds &&

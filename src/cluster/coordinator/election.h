@@ -35,6 +35,11 @@ class Election {
   // Takes the lead at its next look at the record. False if it hears too few workers for that.
   bool Relieve();
 
+  // False if a standby may have taken over since this coordinator last read the record.
+  bool is_sure() const { return runtime_.Now() - read_at_ < kTakeOverSeconds - 2 * kRenewSeconds; }
+  // A leader that is cut off from the store and from its successor may still hear a worker of that one.
+  void OnWorkerFollows(uint64_t epoch);
+
   void StayAwake() { awake_at_ = runtime_.Now(); }
 
   // Why this coordinator cannot use the state folder just now, if that is so.
@@ -46,6 +51,8 @@ class Election {
   Detached Run();
   // Reads the record, and returns the epoch in which this coordinator should lead, if any.
   Future<std::optional<uint64_t>> Consider();
+  // Writes as the leader does, with no effect. False if the store says "slow down".
+  Future<bool> StoreTakesWrites();
   bool MayRest() const;
   // False if another has claimed the epoch.
   Future<bool> Write(uint64_t epoch);
@@ -60,8 +67,9 @@ class Election {
   std::function<void(std::optional<uint64_t>)> on_change_;
   std::optional<uint64_t> epoch_;  // While leading.
   Leadership seen_;
+  double read_at_ = 0;
   double seen_at_ = 0;               // When the record last changed.
-  double slowest_read_seconds_ = 0;  // Since then.
+  double slowest_call_seconds_ = 0;  // Since then.
   double unfit_until_ = 0;           // By the leader's own word.
   double awake_at_ = 0;
   bool was_deposed_at_rest_ = false;

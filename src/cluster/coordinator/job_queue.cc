@@ -11,36 +11,62 @@
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr size_t kEndedJobsKept = 50;
+constexpr size_t kWaitingJobsPerLook = 8;
 
+// What the store has of one job. Of a known one, only the outcome is read.
 struct Found {
-  std::vector<std::pair<Plan, std::optional<JobStatus>>> jobs;  // With their endings.
-  std::vector<Outcome> outcomes;
-  std::vector<std::string> problems;
+  std::optional<Plan> plan;
+  std::optional<Outcome> outcome;
+  std::optional<JobStatus> ending;
+  bool was_running = false;
+  uint32_t min_workers = UINT32_MAX;
+  std::string problem;
 };
 
-Found LookInStore(const Ledger& ledger, const std::set<std::string>& known,
-                  const std::vector<std::string>& running) {
+Found ReadJob(const Ledger& ledger, const std::string& job_id, bool is_known) {
   Found found;
-  for (const std::string& job_id : ledger.QueuedJobs()) {
-    try {
-      if (known.contains(job_id)) continue;
-      auto plan = ledger.ReadPlan(job_id);
-      if (!plan) continue;
-      found.jobs.emplace_back(std::move(*plan), std::nullopt);
-      found.jobs.back().second = ledger.ReadEnding(found.jobs.back().first);
-    } catch (const Error& error) {
-      if (error.kind() == ErrorKind::kUnavailable) throw;
-      found.problems.push_back(ToFailure(error).message());
+  try {
+    if (is_known) return {.outcome = ledger.ReadOutcome(job_id)};
+    found.plan = ledger.ReadPlan(job_id);
+    if (found.plan) found.ending = ledger.ReadEnding(*found.plan);
+    if (!found.plan || found.ending) return found;
+    found.outcome = ledger.ReadOutcome(*found.plan);
+    if (found.plan->steps().empty()) {
+      found.min_workers = ledger.ReadMinWorkers(*found.plan);
+    } else {
+      found.was_running = ledger.WasRunning(*found.plan);
     }
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    found.problem = ToFailure(error).message();
   }
-  for (const std::string& job_id : running) {
-    if (auto outcome = ledger.ReadOutcome(job_id)) found.outcomes.push_back(std::move(*outcome));
+  return found;
+}
+
+// Of the jobs that are not `known`, and of those that are `wanted`. One of the many calls is likely to meet a
+// passing fault, which must not spoil the rest.
+std::vector<Found> LookInStore(const Ledger& ledger, const std::set<std::string>& known,
+                               std::vector<std::string> wanted, Pool& store_pool) {
+  constexpr int kTries = 3;
+  for (const std::string& job_id : ledger.QueuedJobs()) {
+    if (!known.contains(job_id)) wanted.push_back(job_id);
   }
+  std::vector<Found> found(wanted.size());
+  store_pool.ParallelFor(wanted.size(), [&](size_t job) {
+    for (int tries = 1;; ++tries) {
+      try {
+        return void(found[job] = ReadJob(ledger, wanted[job], known.contains(wanted[job])));
+      } catch (const Error&) {
+        if (tries == kTries) throw;
+      }
+    }
+  });
   return found;
 }
 
@@ -60,35 +86,68 @@ JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster
 Detached JobQueue::FollowStore() {
   for (const Ledger ledger(runtime_.store(), state_url_);; co_await scope_.Sleep(kQueuePollSeconds)) {
     std::set<std::string> known = closed_;
-    std::vector<std::string> running;
-    for (const auto& [job_id, job] : jobs_) {
-      known.insert(job_id);
-      if (job.has_crew()) running.push_back(job_id);
-    }
-    Found found;
+    for (const std::string& job_id : jobs_ | std::views::keys) known.insert(job_id);
+    closed_lately_.clear();
+    std::vector<Found> all;
     try {
-      found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, running));
+      all = co_await scope_.Try(
+          std::bind_front(LookInStore, ledger, known, JobsToLookAt(), std::ref(runtime_.store_pool())));
     } catch (const Error& error) {
       is_unreadable_ = error.kind() != ErrorKind::kUnavailable;
       if (is_unreadable_) hooks_.note(ToFailure(error).message());
       continue;
     }
     state_answered_at_ = runtime_.Now();
-    for (auto& [plan, ending] : found.jobs) {
-      if (closed_.contains(plan.job_id()) || jobs_.contains(plan.job_id())) continue;
-      QueuedJob& job = Add(std::move(plan));
-      job.is_taken_over = true;
-      if (!ending) continue;
-      // Only its clean-up is left, which needs no workers.
-      job.stage = QueuedJob::Stage::kEnding;
-      Finish(job.plan, *ending);
-    }
-    for (const std::string& problem : found.problems) hooks_.note(problem);
-    for (const Outcome& outcome : found.outcomes) {
-      if (QueuedJob* job = Find(outcome.status().job_id())) hooks_.on_decided(*job, outcome);
+    for (Found& found : all) {
+      if (!found.problem.empty()) hooks_.note(found.problem);
+      // A client may have asked about the job meanwhile, or cancelled it.
+      if (found.plan && !closed_lately_.contains(found.plan->job_id())) {
+        QueuedJob& job = Add(std::move(*found.plan));
+        job.is_taken_over |= !job.has_seen_output;
+        job.was_running = found.was_running;
+        job.min_workers = std::min(job.min_workers, found.min_workers);
+        if (found.ending && job.stage == QueuedJob::Stage::kQueued) {
+          // Only its clean-up is left, which needs no workers.
+          job.stage = QueuedJob::Stage::kEnding;
+          Finish(job.plan, *found.ending);
+        }
+      }
+      QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr;
+      if (job == nullptr || job->is_ending()) continue;
+      if (!job->has_seen_output) LookAtOutput(job->plan);
+      hooks_.on_decided(*job, *found.outcome);
     }
     is_known_ = true;
   }
+}
+
+std::vector<std::string> JobQueue::JobsToLookAt() {
+  std::vector<std::string> chosen;
+  std::vector<std::string> waiting;
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job.is_ending()) (job.has_crew() ? chosen : waiting).push_back(job_id);
+  }
+  std::ranges::rotate(waiting, std::ranges::upper_bound(waiting, looked_at_));
+  for (const std::string& job_id : waiting | std::views::take(kWaitingJobsPerLook))
+    chosen.push_back(looked_at_ = job_id);
+  return chosen;
+}
+
+// For a job that ends without a start under this leader.
+Detached JobQueue::LookAtOutput(std::shared_ptr<const Plan> plan) {
+  for (;; co_await scope_.Sleep(kStuckRetrySeconds)) {
+    const bool sees_output = co_await scope_.Succeeds([&store = runtime_.store(), plan] {
+      if (!SeesOutput(store, *plan)) throw UnseenOutputError(*plan);
+    });
+    QueuedJob* job = Find(plan->job_id());
+    if (job != nullptr) job->has_seen_output |= sees_output;
+    if (job == nullptr || sees_output) co_return;
+  }
+}
+
+Detached JobQueue::FollowLinksOf(std::shared_ptr<const Plan> plan) {
+  const std::string real_out = co_await scope_.Insist([plan] { return FollowLinks(plan->spec().out()); });
+  if (QueuedJob* job = Find(plan->job_id()); job != nullptr && !real_out.empty()) job->real_out = real_out;
 }
 
 QueuedJob& JobQueue::Add(Plan plan) {
@@ -96,7 +155,9 @@ QueuedJob& JobQueue::Add(Plan plan) {
   if (job.plan) return job;
   job.min_workers = plan.min_workers();
   ForgetOtherRuns(plan.job_id(), plan.submitted_us());
+  job.real_out = plan.real_out().empty() ? plan.spec().out() : plan.real_out();
   job.Adopt(std::make_shared<const Plan>(std::move(plan)));
+  if (job.plan->real_out().empty()) FollowLinksOf(job.plan);
   return job;
 }
 
@@ -156,6 +217,13 @@ bool JobQueue::HasWholeRecords(const QueuedJob& job) const {
   // Only a job that was found in its output has a version, and it has no stored outcome.
   if (job.figures.report().has_version()) return false;
   return job.has_seen_output || inherited_.contains(RunIdOf(*job.plan));
+}
+
+void JobQueue::Inherit(const Heartbeat& worker) {
+  if (worker.running().empty()) return;
+  const std::string run_id = RunIdOf(worker.run_id());
+  const QueuedJob* job = Find(JobOfRunId(run_id));
+  if (!is_known_ || (job != nullptr && !job->has_seen_output)) inherited_.insert(run_id);
 }
 
 WholeRuns JobQueue::whole_runs() const {
@@ -281,6 +349,7 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
 void JobQueue::Close(const JobStatus& ending) {
   const auto job = jobs_.extract(ending.job_id());
   closed_.insert(ending.job_id());
+  closed_lately_.insert(ending.job_id());
   if (FindEnded(ending.job_id()) == nullptr) ended_.push_back(ending);
   for (const auto& wake : job.mapped().watchers) wake();
   if (ended_.size() > kEndedJobsKept) ended_.pop_front();
@@ -294,14 +363,30 @@ Detached JobQueue::KeepHistory() {
                                          [this](const Error& /*error*/) { has_tried_history_ = true; });
   has_tried_history_ = true;
   history_ = Continue(saved, history_);
-  for (;;) {
+  for (const JobStatus& past : saved.jobs()) {
+    const double age = static_cast<double>(runtime_.WallMicros() - past.submitted_us()) / 1e6;
+    if (past.state() != JobStatus::REFUSED && age - past.report().seconds() < kForgetSeconds)
+      SweepLateWrites(past.job_id());
+  }
+  std::string version;
+  for (double looked_at = runtime_.Now();;) {
+    // An earlier leader's write, or one that timed out, may have replaced the stored history.
+    if (runtime_.Now() - looked_at >= kQueuePollSeconds) {
+      const std::string latest = co_await scope_.Insist([ledger] { return ledger.HistoryVersion(); });
+      if (std::exchange(version, latest) != latest) {
+        saved = co_await scope_.Insist([ledger] { return ledger.ReadHistory(); });
+        history_ = Continue(saved, history_);
+      }
+      looked_at = runtime_.Now();
+    }
     const auto waiting = std::exchange(on_history_saved_, {});
     if (history_.SerializeAsString() != saved.SerializeAsString()) {
       saved = history_;
       co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); },
                              [this](const Error& error) { hooks_.note(error.what()); });
     } else if (waiting.empty()) {
-      co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
+      co_await scope_.Expect(
+          [this](const auto& wake) { scope_.After(2 * kQueuePollSeconds, on_history_ = wake); });
     }
     for (const auto& wake : waiting) wake();
     // The history costs more to write than a small job's own records, so jobs that end together share a
@@ -313,6 +398,13 @@ Detached JobQueue::KeepHistory() {
 void JobQueue::Remember(const JobStatus& job) {
   nearjoin::Remember(history_, job);
   on_history_();
+}
+
+Future<> JobQueue::AwaitHistory() {
+  return scope_.Expect([this](const auto& wake) {
+    scope_.After(alone_ ? 0 : kWaitingAnswerSeconds, on_history_saved_.emplace_back(wake));
+    on_history_();
+  });
 }
 
 void JobQueue::Learn(const Plan& plan, const Report& report) {

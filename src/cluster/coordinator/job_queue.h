@@ -58,10 +58,14 @@ class JobQueue {
   // restored since, so a cancel that is stored there has not come after a commit.
   WholeRuns whole_runs() const;
   void Inherit(const WholeRuns& runs) { inherited_.insert(runs.run_ids().begin(), runs.run_ids().end()); }
+  // The same holds for a job that a worker is still at, since a restore stops every node.
+  void Inherit(const Heartbeat& worker);
 
   // The history is kept in the store too, so that the next leader has it.
   const History& history() const { return history_; }
   void Remember(const JobStatus& job);
+  // Waits until the stored history has all that was remembered, but no longer than a client may be kept.
+  Future<> AwaitHistory();
   void Learn(const Plan& plan, const Report& report);
   // What new jobs are planned with.
   std::optional<Experience> CurrentExperience() const;
@@ -69,6 +73,10 @@ class JobQueue {
  private:
   // Keeps looking for the jobs of earlier leaders, and for what a rival accepts or decides.
   Detached FollowStore();
+  // The jobs that a rival may have decided: all that run, and in turn a few of the others.
+  std::vector<std::string> JobsToLookAt();
+  Detached LookAtOutput(std::shared_ptr<const Plan> plan);
+  Detached FollowLinksOf(std::shared_ptr<const Plan> plan);
   Detached KeepHistory();
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
@@ -88,7 +96,9 @@ class JobQueue {
   bool has_tried_history_ = alone_;
   double state_answered_at_ = -std::numeric_limits<double>::infinity();
   std::map<std::string, QueuedJob> jobs_;
-  std::set<std::string> closed_;  // They have ended, but the store's queue still has them.
+  std::set<std::string> closed_;         // They have ended, but the store's queue still has them.
+  std::set<std::string> closed_lately_;  // Since the last look at the store began.
+  std::string looked_at_;                // The last of the waiting jobs to have had its turn.
   std::set<std::string> inherited_;
   std::deque<JobStatus> ended_;
   History history_;

@@ -98,7 +98,10 @@ void Leader::Deal() {
 
 void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
   if (!job.finished) job.finished.emplace();
-  if (const Scheduler* scheduler = SchedulerOf(job.id())) {
+  job.was_running = false;
+  if (Scheduler* scheduler = SchedulerOf(job.id())) {
+    Scope& saving = savings_.try_emplace(job.id(), runtime_).first->second;
+    std::ignore = saving.Insist(scheduler->Saving(/*gives_way=*/!job.next_plan));
     job.figures = scheduler->Status();
     job.finished = scheduler->Finished();
     job.useless_workers = scheduler->crew().CountBarred();
@@ -168,6 +171,7 @@ void Leader::Cancel(QueuedJob& job) {
 void Leader::End(QueuedJob& job, Outcome proposal) {
   if (job.is_ending()) return;
   stints_.erase(job.id());
+  savings_.erase(job.id());
   queue_.End(job, std::move(proposal));
   DealSoon();
 }
@@ -197,6 +201,7 @@ void Leader::OnLost(const Address& worker, uint64_t incarnation) {
 
 void Leader::OnHeartbeat(const Address& worker) {
   Scheduler* scheduler = SchedulerFor(worker);
+  if (scheduler == nullptr) queue_.Inherit(roster_.members().at(worker).latest);
   scheduler != nullptr ? scheduler->OnHeartbeat(worker) : SendOrders(worker);
 }
 

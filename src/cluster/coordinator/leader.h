@@ -75,6 +75,7 @@ class Leader {
   ClientService clients_;
   const Stint::Context context_;
   Stints stints_;
+  std::map<std::string, Scope> savings_;  // Of the progress of jobs that have left a crew, until they end.
   Crews crews_{roster_, queue_, stints_};
   Replanner replanner_{context_, crews_, alone_,
                        [this](QueuedJob& job) { Release(job, QueuedJob::Stage::kQueued); }};

@@ -142,16 +142,23 @@ bool Leases::GrantTask(const Address& worker, uint32_t task, double now) {
 }
 
 std::vector<Address> Leases::Finish(uint32_t task, double now, const Address& finisher) {
-  const auto lease = open_.extract(task);
-  if (lease && task < awaited_) --open_awaited_;
-  fresh_.erase(task);
-  if (leased_.erase(task) == 0) return {};
+  const Lease lease = leased_.contains(task) ? open_.at(task) : Lease();
+  Close(task);
+  if (lease.workers.empty()) return {};
   ++finished_;
-  if (finisher == lease.mapped().hedger && now < lease.mapped().wins_until)
+  if (finisher == lease.hedger && now < lease.wins_until)
     credit_ = std::clamp(credit_ + kCreditPerWin, kCreditPerWin, most_credit_);
-  latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
+  latency_.Add(now - std::max(lease.latest_at, excused_until_));
+  return {lease.workers.begin(), lease.workers.end()};
+}
+
+void Leases::Close(uint32_t task) {
+  const auto lease = open_.extract(task);
+  if (!lease) return;
+  if (task < awaited_) --open_awaited_;
+  fresh_.erase(task);
+  leased_.erase(task);
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
-  return {lease.mapped().workers.begin(), lease.mapped().workers.end()};
 }
 
 std::set<uint32_t> Leases::CloseAll() {

@@ -34,6 +34,8 @@ class Leases {
   void Excuse(double now) { excused_until_ = now; }
   // Returns the workers that had it.
   std::vector<Address> Finish(uint32_t task, double now, const Address& finisher = {});
+  // Takes the task from its workers. It is not to be done until it is opened again.
+  void Close(uint32_t task);
   // Returns the tasks that were open.
   std::set<uint32_t> CloseAll();
   // Returns the tasks that the worker had.

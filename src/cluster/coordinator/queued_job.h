@@ -53,6 +53,8 @@ struct QueuedJob {
   }
 
   std::shared_ptr<const Plan> plan;
+  std::shared_ptr<const Plan> next_plan;  // This leader's revision, until the job starts with it.
+  std::string real_out;                // As in its plan, which an earlier release may have made without that.
   std::optional<double> planned_work;  // The seconds that it would take on one worker, if that can be told.
   Stage stage = Stage::kQueued;
   JobStatus figures;                 // The last known ones, which are reported while it is not running.
@@ -60,6 +62,7 @@ struct QueuedJob {
   std::vector<Future<>::Promise> watchers;  // Of its ending.
   bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
   bool is_taken_over = false;  // From an earlier leader.
+  bool was_running = false;    // Under that one, and it has not left a crew since.
   bool is_cancelled = false;   // A client has asked for that.
 
   // Its workers.

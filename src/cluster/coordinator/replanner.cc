@@ -33,8 +33,7 @@ void Replanner::Look(QueuedJob& job, const Scheduler* scheduler) {
     machines = ThoseGrown(job, *scheduler);
   }
   if (machines.empty()) return;
-  Revise(job, scheduler != nullptr ? scheduler->Finished() : job.finished.value_or(Progress()),
-         std::move(machines));
+  Revise(job, scheduler, std::move(machines));
 }
 
 // Lost workers are made up for at once. Those that only sit out first get some time to recover.
@@ -66,17 +65,20 @@ std::vector<Machine> Replanner::ThoseGrown(QueuedJob& job, const Scheduler& sche
   return machines;
 }
 
-Detached Replanner::Revise(QueuedJob& job, Progress progress, std::vector<Machine> machines) {
+Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vector<Machine> machines) {
+  Progress progress = scheduler != nullptr ? scheduler->Finished() : job.finished.value_or(Progress());
   const std::shared_ptr<const Plan> plan = job.plan;
   const double waited = alone_         ? std::numeric_limits<double>::infinity()
                         : job.shortage ? context_.runtime.Now() - job.shortage->since
                                        : 0;
   job.is_being_planned = true;
-  bool is_revised = false;
+  // Until the revision has run, the next leader goes on with this plan.
+  if (scheduler != nullptr) co_await scope_.Succeeds(scheduler->Saving(/*gives_way=*/false));
+  std::optional<Plan> revised;
   std::optional<Error> error;
   try {
-    is_revised = co_await scope_.Try([plan, waited, machines, &store = context_.runtime.store(),
-                                      done = std::make_shared<const Progress>(std::move(progress))] {
+    revised = co_await scope_.Try([plan, waited, machines, &store = context_.runtime.store(),
+                                   done = std::make_shared<const Progress>(std::move(progress))] {
       return Replan(store, *plan, *done, machines, waited);
     });
   } catch (const Error& caught) {
@@ -93,7 +95,8 @@ Detached Replanner::Revise(QueuedJob& job, Progress progress, std::vector<Machin
     same->shortage->needs_ailing = true;
     same->fleet.weighed = 0;
   }
-  if (!is_revised) co_return;
+  if (!revised) co_return;
+  same->next_plan = std::make_shared<const Plan>(std::move(*revised));
   context_.note(std::format("job {} is planned again, for {} workers", plan->job_id(), machines.size()));
   on_revised_(*same);
   same->useless_workers = 0;

@@ -19,7 +19,7 @@ class Replanner {
   // Each is empty unless a plan for those machines is worth a thought.
   std::vector<Machine> ThoseLeft(QueuedJob& job, const Scheduler* scheduler) const;
   static std::vector<Machine> ThoseGrown(QueuedJob& job, const Scheduler& scheduler);
-  Detached Revise(QueuedJob& job, Progress progress, std::vector<Machine> machines);
+  Detached Revise(QueuedJob& job, const Scheduler* scheduler, std::vector<Machine> machines);
 
   const Stint::Context& context_;
   const Crews& crews_;

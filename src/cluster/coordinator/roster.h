@@ -39,6 +39,7 @@ class Roster {
   News Hear(const Address& worker, Heartbeat heartbeat);
   void HearPong(const Address& worker);
   // Of this coordinator's lead, for its pings. 0 if it stands by.
+  uint64_t epoch() const { return epoch_; }
   void set_epoch(uint64_t epoch) { epoch_ = epoch; }
   // Returns the workers whose connections have just closed, or been silent for too long.
   std::vector<Address> Expire();

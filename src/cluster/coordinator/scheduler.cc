@@ -453,6 +453,20 @@ void Scheduler::Dispatch() {
   for (const Address& worker : std::exchange(changed_, {})) hooks_.send_orders(worker);
 }
 
+std::function<void()> Scheduler::Saving(bool gives_way) const {
+  Progress progress = unsaved_;
+  progress.set_plan_fingerprint(plan_.fingerprint());
+  // A leader that hears nobody may be the one that is lost, so its count of losses is worth nothing.
+  const auto is_heard = [this](const Roster::Member& member) {
+    return member.alive && runtime_.Now() - member.heard_at < roster_.SilenceLimit() / 2;
+  };
+  if (std::ranges::any_of(roster_.members() | std::views::values, is_heard))
+    *progress.mutable_report() = Status().report();
+  return std::bind_front(&Ledger::SaveProgress, Ledger(runtime_.store(), plan_.state_url()), plan_.job_id(),
+                         plan_.run_id(), runtime_.Random(), std::move(progress),
+                         ProgressStamp{roster_.epoch(), gives_way});
+}
+
 // A job that is over at once needs no record, and progress that is never saved only costs the time to redo
 // it.
 Detached Scheduler::SaveProgress() {
@@ -460,23 +474,16 @@ Detached Scheduler::SaveProgress() {
   for (double pause = kBeatSeconds;;) {
     co_await scope_.Sleep(pause);
     if (!unsaved_.has_report() && unsaved_.receipts().empty()) continue;
-    *unsaved_.mutable_report() = Status().report();
     pause =
-        std::clamp(kUnsavedShareOfAge * unsaved_.report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
-    // A leader that hears nobody may be the one that is lost, so its count of losses is worth nothing.
-    const auto is_heard = [this](const Roster::Member& member) {
-      return member.alive && runtime_.Now() - member.heard_at < roster_.SilenceLimit() / 2;
-    };
-    if (std::ranges::none_of(roster_.members() | std::views::values, is_heard)) unsaved_.clear_report();
-    unsaved_.set_plan_fingerprint(plan_.fingerprint());
+        std::clamp(kUnsavedShareOfAge * Status().report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
+    unsaved_.clear_report();
+    const int receipts = unsaved_.receipts_size();
     co_await scope_.Insist(
-        [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
-         run_id = plan_.run_id(), name = runtime_.Random(),
-         progress = std::exchange(unsaved_, {})] { ledger.SaveProgress(job_id, run_id, name, progress); },
-        [this, is_noted = std::make_shared<bool>()](const Error& error) {
+        Saving(/*gives_way=*/false), [this, is_noted = std::make_shared<bool>()](const Error& error) {
           if (!std::exchange(*is_noted, true))
             hooks_.note(std::format("the progress of job {} is not saved: {}", plan_.job_id(), error.what()));
         });
+    unsaved_.mutable_receipts()->DeleteSubrange(0, receipts);
   }
 }
 

@@ -47,6 +47,8 @@ class Scheduler {
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
   Progress Finished() const;
+  // The call that stores what the store may lack of that. It may outlive the scheduler.
+  std::function<void()> Saving(bool gives_way) const;
   const Crew& crew() const { return crew_; }
   // Its own or a worker's, with the store. Empty if there is none.
   std::string RecentTrouble() const {

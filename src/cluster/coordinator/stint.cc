@@ -22,13 +22,14 @@ Detached Stint::Start(bool is_just_opened) {
     if (context_.roster.alive() > 0 && (job_.plan->steps().empty() || !has_begun || is_just_opened))
       workers = context_.workforce();
     job_.is_new = false;
-    saved = co_await scope_.Persist(
-        [&store = runtime.store(), &pool = runtime.store_pool(), plan = job_.plan, is_just_opened, workers] {
-          return ReadSaved(store, pool, plan, is_just_opened, workers);
-        },
-        std::bind_front(&Stint::OnStartFault, this));
+    saved =
+        co_await scope_.Persist([&store = runtime.store(), &pool = runtime.store_pool(),
+                                 plan = job_.next_plan ? job_.next_plan : job_.plan, is_just_opened,
+                                 workers] { return ReadSaved(store, pool, plan, is_just_opened, workers); },
+                                std::bind_front(&Stint::OnStartFault, this));
   }
   job_.is_new = false;
+  job_.next_plan.reset();
   if (job_.plan != saved.plan) {
     *job_.figures.mutable_report() = AfterRevision(job_.figures.report());
     if (!saved.progress.has_report()) *saved.progress.mutable_report() = job_.figures.report();

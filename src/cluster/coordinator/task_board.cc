@@ -1,6 +1,7 @@
 #include "cluster/coordinator/task_board.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/timeouts.h"
@@ -33,6 +34,10 @@ TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> r
 }
 
 void TaskBoard::Refresh() {
+  for (auto& [step, tasks] : put_off_) {
+    if (!leases_[step].done()) continue;
+    for (const TaskId task : std::exchange(tasks, {})) leases_[task.step].Open(task.index);
+  }
   open_steps_.clear();
   active_.clear();
   std::optional<uint32_t> pass;
@@ -49,7 +54,10 @@ void TaskBoard::Refresh() {
       continue;
     }
     open_steps_.push_back(number);
-    if (!pass && step.has_pass()) pass = step.pass();
+    if (!pass && step.has_pass()) {
+      pass = step.pass();
+      pass_step_ = number;
+    }
     if (may_start && (!step.has_pass() || step.pass() == pass)) active_.push_back(number);
   }
   // After the last block the stripes stay, for the next job.
@@ -148,10 +156,10 @@ uint32_t TaskBoard::NoteWant(const Want& want, double now) {
     const TaskId task{want.step(), want.tasks(0)};
     const auto stored = stored_at_.find(task);
     // A report that comes soon after the file was written again must be about the old file.
-    if (leases_[task.step].IsOpen(task.index) ||
+    if (leases_[task.step].IsOpen(task.index) || IsPutOff(task) ||
         (stored != stored_at_.end() && now - stored->second < 2 * kWantLastsSeconds))
       return 0;
-    Reopen(task);
+    MakeAgain(task);
     return ++times_missing_[task];
   }
   const auto reopen_if_lost = [&](uint32_t index) {
@@ -161,6 +169,31 @@ uint32_t TaskBoard::NoteWant(const Want& want, double now) {
   if (want.tasks().empty())
     std::ranges::for_each(std::exchange(perhaps_lost_[want.step()], {}), reopen_if_lost);
   return 0;
+}
+
+bool TaskBoard::IsPutOff(TaskId task) const {
+  return std::ranges::any_of(put_off_ | std::views::values,
+                             [&](const std::set<TaskId>& tasks) { return tasks.contains(task); });
+}
+
+void TaskBoard::MakeAgain(TaskId task) {
+  uint32_t first = pass_step_;
+  while (StepAt(plan_, first).resumes()) --first;
+  if (task.step < first || task.step >= pass_step_) return Reopen(task);
+  std::set<TaskId>& tasks = put_off_[pass_step_];
+  tasks.insert(task);
+  Leases& leases = leases_[pass_step_];
+  if (const TaskId waiting{pass_step_, task.index}; leases.IsOpen(task.index)) {
+    leases.Close(task.index);
+    tasks.insert(waiting);
+    // It has come back for one lost file, and lacks another. Starting over takes fewer loads than finding
+    // each.
+    for (uint32_t step = first; step < pass_step_ && receipts_.contains(waiting); ++step)
+      tasks.insert({step, task.index});
+    for (uint32_t step = pass_step_; receipts_.contains({step, task.index}); ++step)
+      tasks.insert({step, task.index});
+  }
+  if (leases.done()) Refresh();
 }
 
 void TaskBoard::Reopen(TaskId task, size_t workers) {

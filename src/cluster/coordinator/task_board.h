@@ -2,6 +2,9 @@
 //
 // A step starts once those that it comes after have finished. A task is done again if a worker wants its
 // product and that is lost, so nothing is recomputed that nobody needs.
+//
+// A change of pass loads other stripes on every worker. So a block that has lost its answers of an earlier
+// pass is put off until the others have ended their step, and all such blocks then go back together.
 #pragma once
 
 #include <map>
@@ -61,6 +64,8 @@ class TaskBoard {
 
  private:
   void Refresh();
+  bool IsPutOff(TaskId task) const;
+  void MakeAgain(TaskId task);
 
   const Plan& plan_;
   std::map<TaskId, Receipt> receipts_;
@@ -71,6 +76,8 @@ class TaskBoard {
   std::vector<uint32_t> open_steps_;
   std::vector<uint32_t> active_;
   std::optional<uint32_t> pass_;
+  uint32_t pass_step_ = 0;                                        // The first open one in that pass.
+  std::map<uint32_t, std::set<TaskId>> put_off_;                  // By the step that they wait for.
   std::map<TaskId, std::vector<Address>> keepers_;                // Any but the first have spare copies.
   std::unordered_map<Address, std::vector<TaskId>> products_of_;  // In order.
   std::unordered_map<Address, std::set<TaskId>> spares_of_;

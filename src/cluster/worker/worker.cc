@@ -117,6 +117,7 @@ class Worker : public Node {
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_build_generation(kBuildGeneration);
     heartbeat.set_orders_digest(orders_digest_);
+    heartbeat.set_orders_epoch(std::get<0>(followed_));
     heartbeat.set_threads(options_.threads);
     heartbeat.set_memory_bytes(options_.memory_bytes);
     heartbeat.set_scratch_bytes(runtime_.scratch().most_bytes());

@@ -29,6 +29,19 @@ TEST_F(ElectionTest, AStandbyTakesOverFromADeadLeaderWhoseRecordIsDamaged) {
   EXPECT_EQ(Lease().epoch(), 2);
 }
 
+TEST_F(ElectionTest, ThrottledWritesLeadToNoClaim) {
+  int claims = 0;
+  world.around_write = [&](const Address& /*writer*/, const std::string& url) {
+    claims += url.find("/epochs/") != std::string::npos;
+  };
+  world.weather.throttles_writes = true;
+  world.timeline.RunFor(200);
+  world.weather.throttles_writes = false;
+  world.timeline.RunFor(60);
+  EXPECT_EQ(claims, 0);
+  world.CrashAll();  // They point to `claims`.
+}
+
 TEST_F(ElectionTest, NoEpochIsUsedAgainAfterDamage) {
   LoseBothInTurn();
   Overwrite("leader.json", "");

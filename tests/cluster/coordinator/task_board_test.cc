@@ -116,6 +116,51 @@ TEST(TaskBoard, AMissingWorkingFileIsWrittenAgainOnceForAllWhoWantIt) {
   EXPECT_FALSE(board.NoteWant(WantOf(0), 12));
 }
 
+// Six passes of 50 blocks, of which the first `lost` lose all their working files before the last pass.
+int LoadsAfterLosing(uint32_t lost) {
+  constexpr uint32_t kPasses = 6;
+  Plan plan = SmallPlan(1);
+  plan.clear_steps();
+  for (uint32_t pass = 0; pass < kPasses; ++pass) {
+    Step& step = *plan.add_steps();
+    step.set_kind(Step::SCORE);
+    step.set_tasks(50);
+    step.set_tasks_per_worker(1);
+    step.set_keeping(Step::IN_STORE);
+    step.set_pass(pass);
+    step.set_resumes(pass > 0);
+    if (pass > 0) step.add_after(pass - 1);
+  }
+  TaskBoard board(plan, false, {});
+  std::set<TaskId> files;
+  int loads = 1;
+  for (double now = 0; !board.done(); now += 10) {
+    const uint32_t pass = board.pass().value();
+    if (pass == kPasses - 1)
+      std::erase_if(files, [count = std::exchange(lost, 0)](TaskId file) { return file.index < count; });
+    board.LeasesOf(pass).Grant("a", now);
+    const TaskId task = board.TasksOf("a").at(0);
+    if (pass == 0 || files.contains({pass - 1, task.index})) {
+      files.insert(task);
+      board.Finish("a", ReceiptFor(task), now);
+    } else {
+      Want want = WantOf(task.index);
+      want.set_step(pass - 1);
+      EXPECT_EQ(board.NoteWant(want, now), 1);
+      EXPECT_EQ(board.NoteWant(want, now), 0);
+    }
+    loads += board.pass() != pass ? 1 : 0;
+  }
+  EXPECT_EQ(board.receipts().size(), 50 * kPasses);
+  return loads;
+}
+
+TEST(TaskBoard, BlocksThatLoseTheirWorkingFilesGoBackTogether) {
+  EXPECT_EQ(LoadsAfterLosing(0), 6);
+  EXPECT_EQ(LoadsAfterLosing(20), 13);
+  EXPECT_EQ(LoadsAfterLosing(50), 13);
+}
+
 TEST(TaskBoard, ItGoesOnFromStoredReceiptsUnlessOneIsRevoked) {
   const Plan plan = SmallPlan(2);
   std::map<TaskId, Receipt> receipts;

@@ -75,6 +75,19 @@ def test_meets_the_recall_on_awkward_data(nearjoin, tmp_path, shape):
     assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.945
 
 
+@pytest.mark.parametrize("layout", [[], ["--passes", 3]])
+def test_the_recall_counts_queries_that_run_short_and_meet_every_row(nearjoin, tmp_path, layout):
+    random = np.random.default_rng(0)
+    tables = (make_table(random.random((rows, 16)), day=np.arange(rows) % 80) for rows in (2000, 20_000))
+    join = [*write_inputs(tmp_path, *tables), "-k", K, "--where", "base.day = query.day", *layout]
+    pairs = []
+    for method in ([], ["--approx", "--nprobe", 4, "--lists", 100]):
+        report = nearjoin.json(*join, *method)
+        pairs.append({(query, row) for query, _, row, _ in read_rows(tmp_path / "out")})
+    exact, found = pairs
+    assert report["recall"]["mean"] == pytest.approx(len(exact & found) / len(exact), abs=0.03)
+
+
 def test_a_rare_group_of_queries_gets_its_neighbours_in_every_layout(nearjoin, tmp_path):
     random = np.random.default_rng(0)
     centres = random.standard_normal((100, 32))
