@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "ivf/clusters.h"
 #include "ivf/far_reach.h"
@@ -222,6 +223,7 @@ void KeepWorstTenth(Ragged<double> priorities, const Ragged<uint32_t>& probes, d
 
 // It is never below the deviations that would keep the recall for a query whose neighbours all tie.
 float MarginFor(std::vector<double> margins, double recall) {
+  if (!PaysInMethod("margin", true)) return 0;
   const auto kept = margins.end() - 1 - static_cast<size_t>(kSievedShare * (1 - recall) * margins.size());
   std::ranges::nth_element(margins, kept);
   return std::min(std::max(*kept, DeviationsFor(recall)), kWidestMargin);

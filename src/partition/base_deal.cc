@@ -54,7 +54,7 @@ uint32_t EarlyChunks(const Plan& plan) {
   for (const RowRange& chunk : plan.chunks()) chunk_rows = std::max(chunk_rows, chunk.count());
   const uint64_t telling = DivideUp(SizeOf("early rows", 16, kEarlyRowsPerStripe) * stripes, chunk_rows);
   const uint64_t plenty = std::max(kPlentyOfChunks, 2 * telling);
-  return std::max(std::min<uint64_t>(DivideUp(all, kChunksPerEarlyOne), plenty),
+  return std::max(std::min<uint64_t>(DivideUp(all, SizeOf("early chunks", 1, kChunksPerEarlyOne)), plenty),
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 

@@ -103,7 +103,7 @@ void Cluster::Write(const std::string& folder, const Files& files) {
 }
 
 Report Cluster::Commit(const JobSpec& spec) {
-  if (jobs_++ > 0 && dice_.Chance(0.3)) ChangeFleet();
+  ++jobs_;
   Request::Submit submit;
   submit.set_job_id(job_id());
   *submit.mutable_spec() = spec;
@@ -121,7 +121,6 @@ Report Cluster::Commit(const JobSpec& spec) {
 }
 
 Result Cluster::Run(const Join& join) {
-  if (dice_.Chance(0.5)) DrawTuning();
   JobSpec spec = join.spec;
   spec.mutable_tuning()->MergeFrom(tuning_);
   spec.set_out(std::format("/out/{}", jobs_));

@@ -10,6 +10,8 @@ class Cluster {
  public:
   explicit Cluster(uint64_t seed);
 
+  void ChangeFleet();
+  void DrawTuning();
   // Leaves alone the files that are there already.
   void Write(const std::string& folder, const Files& files);
   // Both throw unless the job commits.
@@ -20,8 +22,6 @@ class Cluster {
   std::string Describe();
 
  private:
-  void ChangeFleet();
-  void DrawTuning();
   std::string job_id() const { return std::format("job{}", jobs_); }
 
   sim::World world_;

@@ -120,7 +120,8 @@ Inputs DrawInputs(Dice& dice) {
   const int dims =
       dice.Chance(0.5) ? dice.Pick({128, 192, 192, 200, 203}) : dice.Pick({2, 7, 16, 24, 32, 33, 64, 72});
   DrawReading(dice, dims, inputs);
-  VectorSource source(dice, dims);
+  const bool is_double = inputs.options.contains("float64");
+  VectorSource source(dice, dims, is_double);
   const int keys = dice.Pick({1, 2, 5, 40});
   const int families = dice.Pick({3, 30, 300, 3000});
   const auto draw_rows = [&](size_t count, int ids, double copied_share) {
@@ -145,6 +146,7 @@ Inputs DrawInputs(Dice& dice) {
   const auto base_rows = static_cast<size_t>(dice.LogReal(400, dims < 128 ? 4000 : 1500));
   const int base_ids = dice.Pick({0, 0, 0, 5, 300});
   inputs.base = draw_rows(base_rows, base_ids, dice.Pick({0.0, 0.0, 0.05, 0.5}));
+  if (dice.Chance(0.15)) source = VectorSource(dice, dims, is_double);
   const int queries = dice.Int(70, 250);
   inputs.queries = draw_rows(queries, /*ids=*/0, dice.Pick({0.0, 0.1, 0.6}));
   return inputs;

@@ -22,19 +22,21 @@ class SeededChooser final : public Chooser {
   bool Choose(std::string_view name, Scope scope, bool usual) override {
     Dice own(Hash(name, scope == kMethod ? method_seed_ : plan_seed_));
     if (own.Chance(0.1)) return usual;
-    // Wide codes rule out most of the kernel's other shortcuts, and long vectors are slow to rotate.
-    const bool is_rare = name == "wide codes" || name == "widening" || (name == "rotation" && dims_ > 100);
-    const double chance = is_rare ? 0.15 : name == "sieve" || name == "probing" ? 0.95 : 0.75;
-    return (scope == kCall && own.Chance(0.4) ? dice_ : own).Chance(chance);
+    return (scope == kCall && own.Chance(0.4) ? dice_ : own).Chance(ChanceOf(name));
   }
 
   uint64_t Size(std::string_view name, uint64_t least, uint64_t usual) override {
-    Dice own(Hash(name, plan_seed_));
+    // A deal must follow from its plan. Reads differ only a little, so that two plans can have the same
+    // chunks.
+    const bool is_read = name == "chunk" || name == "range";
+    Dice own(Hash(name, is_read || name.starts_with("early") ? lasting_seed_ : plan_seed_));
     const auto size = static_cast<uint64_t>(least * own.LogReal(1, 8));
-    // The planner would read such small tables a few rows at a time, and otherwise for each fleet.
-    if (name == "chunk" || name == "range") return size;
+    if (is_read) return size + plan_seed_ % size;
     return own.Chance(0.3) ? usual : std::min(usual, size);
   }
+
+  // Only between jobs.
+  void Redraw() { plan_seed_ = Hash(plan_seed_); }
 
   void Note(std::string_view shortcut) override {
     if (!taken_.contains(shortcut)) taken_.emplace(shortcut);
@@ -44,8 +46,17 @@ class SeededChooser final : public Chooser {
   Names TakeShortcuts() { return std::exchange(taken_, {}); }
 
  private:
+  double ChanceOf(std::string_view name) const {
+    // Wide codes rule out most of the kernel's other shortcuts, and long vectors are slow to rotate.
+    if (name == "wide codes" || name == "widening" || (name == "rotation" && dims_ > 100)) return 0.15;
+    if (name == "sieve" || name == "probing") return 0.95;
+    // Without one, caps cut many of the best rows.
+    return name == "margin" ? 0.3 : 0.75;
+  }
+
   uint64_t method_seed_;
   uint64_t plan_seed_;
+  uint64_t lasting_seed_ = plan_seed_;
   size_t dims_;
   Dice dice_;
   Names taken_;

@@ -72,16 +72,28 @@ class Trial {
     for (const Files& base : bases_) {
       cluster.Write(inputs_.spec.base().url(), base);
       if (index_) cluster.Commit(*index_);
+      if (dice_.Chance(0.3)) cluster.ChangeFleet();
     }
-    for (size_t number = 0; const Join& join : joins_) {
-      const Result result = cluster.Run(join);
-      Judge(inputs_, rankings_, join, result);
-      if (number == first_results_.size()) first_results_.push_back(result);
-      RequireSame(result, first_results_[number++]);
-      for (const std::string& shortcut : chooser.TakeShortcuts()) {
-        for (const std::string& option : join.options)
-          pairs_.insert(NameOfPair(result.report.method() == "exact", shortcut, option));
-      }
+    for (size_t join = 0; join < joins_.size(); ++join) {
+      if (dice_.Chance(0.6)) cluster.DrawTuning();
+      RunJoin(join, cluster, chooser);
+      if (!dice_.Chance(0.3)) continue;
+      // What the workers have kept may then differ from what the next job would make.
+      cluster.ChangeFleet();
+      chooser.Redraw();
+      if (dice_.Chance(0.4)) RunJoin(join, cluster, chooser);
+    }
+  }
+
+  void RunJoin(size_t number, Cluster& cluster, SeededChooser& chooser) {
+    const Join& join = joins_[number];
+    const Result result = cluster.Run(join);
+    Judge(inputs_, rankings_, join, result);
+    if (number == first_results_.size()) first_results_.push_back(result);
+    RequireSame(result, first_results_[number]);
+    for (const std::string& shortcut : chooser.TakeShortcuts()) {
+      for (const std::string& option : join.options)
+        pairs_.insert(NameOfPair(result.report.method() == "exact", shortcut, option));
     }
   }
 

@@ -10,17 +10,21 @@ namespace nearjoin::search {
 
 class VectorSource {
  public:
-  VectorSource(sim::Dice& dice, int dims)
+  VectorSource(sim::Dice& dice, int dims, bool is_double)
       : centres_(dice.Pick({1, 6, 40}), std::vector<double>(dims)),
         noise_(dice.Pick({1e-6, 0.05, 0.5, 0.5, 1.0, 3.0})),
         decays_(dice.Chance(0.5)),
         is_whole_(dice.Chance(0.15)),
         kept_share_(dice.Chance(0.25) ? 3.0 / dims : 1),
         offset_(dice.Chance(0.1) ? dice.Pick({3.0, 1e4}) : 0),
-        scale_(dice.Chance(0.1) ? dice.Pick({1e-20, 1e15}) : 1),
         longest_(dice.Pick({1.0, 1.0, 3.0, 1e3})),
         zero_share_(dice.Pick({0.0, 0.01, 0.2})),
         sentinel_share_(dice.Chance(0.15) ? dice.Pick({0.01, 0.3}) : 0) {
+    if (dice.Chance(0.2)) {
+      const double most = is_double ? 1e130 : 1e30;
+      scale_ = dice.Chance(0.3) ? 1e-12 / most : dice.LogReal(1 / most, most);
+      if (dice.Chance(0.5)) longest_ = dice.LogReal(1, most / scale_);
+    }
     for (auto& centre : centres_) {
       for (double& value : centre) value = Bell(dice);
     }
@@ -48,7 +52,7 @@ class VectorSource {
   bool is_whole_;
   double kept_share_;  // Of the values. The others are 0.
   double offset_;
-  double scale_;
+  double scale_ = 1;
   double longest_;
   double zero_share_;
   double sentinel_share_;
