@@ -69,7 +69,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Vectors as they are stored](packed-vectors.md) (`--vector-type`)
 - [Checksums: a chain from the footer to each page](checksums.md)
 - [What proves each deletion and each ending](deletions-and-endings.md)
-- [Checking saved work by its content](saved-work.md)
+- [What the checks cost](cost-of-the-checks.md)
 - [Holding an index to its base's rows](index-row-sums.md)
 
 ## The store

@@ -11,4 +11,4 @@ only other reader of a true upper bound is a sketch's search, which now requires
 
 **Test.** `Sieve.TakesNoFloorFromACappedRowThatIsBarred`.
 
-**Cost.** Only sieved joins with barred scores pay, with a float64 score for each capped candidate. It has not been timed.
+**Cost.** Only sieved joins with barred scores pay, with a float64 score for each capped candidate. [Timings](../cost-of-the-checks.md) show no loss.

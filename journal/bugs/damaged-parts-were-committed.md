@@ -22,6 +22,3 @@ Among 1,000 simulated workers the check takes the leader at least 50 s. There, t
 The report first counted that as scoring, which failed the test of a late silent quarter. It now counts as committing, and the job is no quicker.
 
 **Remainder.** An index, and a table's parts past that bound, are checked only by their readers. The workers would have to share that reading.
-
-A short `VACUUM` can still delete a part after the last look at it (`tests/known_issues/test_late_vacuum.py`). It chose its files before the entry, and may delete them at any later time,
-so no look prevents that. A look after the entry, with an entry that restores the previous version, would narrow the gap. It was not built.

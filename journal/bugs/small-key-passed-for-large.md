@@ -9,4 +9,4 @@ table ends. A large key that the sample misses is answered exactly, as before. A
 
 **Test.** `test_keys_that_a_sample_takes_for_large_are_answered_exactly`.
 
-**Cost.** The leader may read all of the base's key columns once, and only under `--approx --match-on`. It has not been timed.
+**Cost.** The leader may read all of the base's key columns once, and only under `--approx --match-on`. [Timings](../cost-of-the-checks.md) show no loss.

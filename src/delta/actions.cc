@@ -177,4 +177,12 @@ Error WrittenMeanwhileError(const std::string& entry_url) {
           "try again"};
 }
 
+Json RemoveAction(const Json& add, int64_t now_ms) {
+  Json remove = {{"deletionTimestamp", now_ms}, {"dataChange", true}, {"extendedFileMetadata", true}};
+  for (const char* name : {"path", "partitionValues", "size", "tags", "deletionVector"}) {
+    if (add.contains(name)) remove[name] = add[name];
+  }
+  return remove;
+}
+
 }  // namespace nearjoin::delta

@@ -85,4 +85,7 @@ decltype(auto) Parsing(const std::string& table_url, Function&& function) {
   }
 }
 
+// The action that removes what `add` added.
+Json RemoveAction(const Json& add, int64_t now_ms);
+
 }  // namespace nearjoin::delta

@@ -56,8 +56,14 @@ void RequireOurs(const State& state, const std::string& url) {
 Json FormatTag(const JobTag& tag) {
   std::string application = std::format("{}{}:{}", kTagPrefix, tag.submitted_us, tag.job_id);
   if (!tag.partition_value.empty()) application += "/" + tag.partition_value;
-  return {{"appId", application}, {"version", tag.version}, {"lastUpdated", kNeverExpiresMs}};
+  return LastingTransaction(application, tag.version);
 }
+
+Json LastingTransaction(const std::string& application, int64_t version) {
+  return {{"appId", application}, {"version", version}, {"lastUpdated", kNeverExpiresMs}};
+}
+
+std::string UndoingOf(const std::string& job_id) { return "nearjoin-undone:" + job_id; }
 
 std::vector<JobTag> JobTags(const State& state) {
   std::vector<JobTag> tags;
@@ -71,7 +77,7 @@ std::vector<JobTag> JobTags(const State& state) {
     const char* slash = std::find(colon, end, '/');
     tag.job_id.assign(colon + 1, slash);
     if (slash != end) tag.partition_value.assign(slash + 1, end);
-    tags.push_back(std::move(tag));
+    if (!state.transactions.contains(UndoingOf(tag.job_id))) tags.push_back(std::move(tag));
   }
   std::ranges::stable_sort(tags, {}, &JobTag::version);
   return tags;

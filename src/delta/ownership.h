@@ -43,6 +43,9 @@ struct JobTag {
 
 // The fields of the transaction action that records it.
 Json FormatTag(const JobTag& tag);
+Json LastingTransaction(const std::string& application, int64_t version);
+// The application whose transaction voids the job's tag.
+std::string UndoingOf(const std::string& job_id);
 // In order of version.
 std::vector<JobTag> JobTags(const State& state);
 // Of the last job that wrote this partition, or the whole table.

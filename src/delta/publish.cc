@@ -168,14 +168,6 @@ Json AddAction(const NewFile& file, const Publication& publication) {
   return add;
 }
 
-Json RemoveAction(const Json& add, int64_t now_ms) {
-  Json remove = {{"deletionTimestamp", now_ms}, {"dataChange", true}, {"extendedFileMetadata", true}};
-  for (const char* name : {"path", "partitionValues", "size", "tags", "deletionVector"}) {
-    if (add.contains(name)) remove[name] = add[name];
-  }
-  return remove;
-}
-
 // The copy has the file's rows in their order, so it keeps any deletion vector. It counts as a change of data
 // all the same, since the actions of one entry must agree on that.
 std::string ReplacingActions(const Json& add, const NewFile& copy, int64_t now_ms) {

@@ -12,6 +12,7 @@
 #include "delta/publish.h"
 #include "delta/replay.h"
 #include "delta/schema.h"
+#include "delta/undo.h"
 #include "index/index_format.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
@@ -107,11 +108,7 @@ class TableOutput : public Output {
     publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
     publication.around_entry = [&](int64_t version, const std::function<void()>& write) {
       // The decision may be old, and another tool's vacuum may have come since.
-      if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty()) {
-        throw Error(ErrorKind::kInput,
-                    std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
-                    "run the job again, and give VACUUM a retention that is longer than any job");
-      }
+      if (const auto vacuumed = FindVacuumed(outcome)) throw Error(*vacuumed);
       delta::MakeAttempt(store_, delta::NoteOfAttempt(url_, RunIdOf(plan_), version), now_us, [&] {
         AttemptOnRecord(store_, plan_, now_us, [&] {
           if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
@@ -123,6 +120,9 @@ class TableOutput : public Output {
       RequireOnShare(store_, plan_, [&] {
         return NoteAt(store_, url_, *version, "nearjoinJobId") == RunIdOf(plan_) || FindPublished();
       });
+      if (const auto vacuumed = FindVacuumed(outcome);
+          vacuumed && delta::UndoIfBroken(store_, url_, RunIdOf(plan_), *version, publication.now_ms))
+        throw Error(*vacuumed);
       status.mutable_report()->set_version(*version);
     } else {
       status.set_state(JobStatus::SUPERSEDED);
@@ -178,6 +178,14 @@ class TableOutput : public Output {
   }
 
  private:
+  std::optional<Error> FindVacuumed(const Outcome& outcome) const {
+    const auto missing = MissingParts(store_, plan_, outcome.parts());
+    if (missing.empty()) return std::nullopt;
+    return Error(ErrorKind::kInput,
+                 std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
+                 "run the job again, and give VACUUM a retention that is longer than any job");
+  }
+
   std::optional<Report> ReportAt(int64_t version) const {
     const delta::Json report = NoteAt(store_, url_, version, kReportNote);
     return report.is_null() ? std::nullopt : ParseReport(report.dump());

@@ -1,4 +1,4 @@
-"""Another tool deletes a job's files between its last look at them and its log entry."""
+"""Another tool chooses a job's files before its log entry, and deletes them after the job has ended."""
 
 import signal
 from pathlib import Path
@@ -8,12 +8,14 @@ from deltalake import DeltaTable
 from open_bugs import known_issue, setting_up
 
 
-@known_issue("a job commits files that a short VACUUM deletes during its commit")
+@known_issue("nothing in the table shows which files a running VACUUM has chosen")
 def test_the_latest_version_has_all_its_files(nearjoin, small_tables, tmp_path, trigger):
     out = tmp_path / "out"
     with setting_up():
         job = paused_after(nearjoin, "*/_writes_version_*", "join", *small_tables, "--out", out)
-    if trigger:
-        next(out.glob("data/*/*.pq")).unlink()
+    chosen = next(out.glob("data/*/*.pq"))
     job.send_signal(signal.SIGCONT)
-    assert job.wait(60) != 0 or all(Path(file).exists() for file in DeltaTable(out).file_uris())
+    job.wait(60)
+    if trigger:
+        chosen.unlink()
+    assert job.returncode != 0 or all(Path(file).exists() for file in DeltaTable(out).file_uris())

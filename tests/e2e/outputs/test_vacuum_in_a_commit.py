@@ -1,0 +1,33 @@
+"""Another tool deletes a job's files between its last look at them and its log entry."""
+
+import signal
+
+import pytest
+from defects import paused_after
+from deltalake import DeltaTable
+from harness import INPUT
+
+
+def rows_of(out):
+    return DeltaTable(out).to_pyarrow_table().to_pylist()
+
+
+@pytest.mark.parametrize("is_first", [True, False], ids=["first", "later"])
+@pytest.mark.parametrize("partition", [[], ["--partition", "day=1"]], ids=["table", "partition"])
+def test_readers_get_the_previous_result_back(nearjoin, small_tables, tmp_path, is_first, partition):
+    out = tmp_path / "out"
+    join = ["join", *small_tables, "--out", out, *partition]
+    if not is_first:
+        nearjoin.run(*join, "-k", 1)
+    before, parts = [] if is_first else rows_of(out), set(out.glob("data/**/*.pq"))
+    job = paused_after(nearjoin, "*/_writes_version_*", *join, "-k", 2)
+    (set(out.glob("data/**/*.pq")) - parts).pop().unlink()
+    job.send_signal(signal.SIGCONT)
+    assert "VACUUM" in job.communicate(timeout=60)[1]
+    assert job.returncode == INPUT
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert rows_of(out) == before
+    if not is_first:
+        nearjoin.run("verify", *join[1:], "-k", 1)
+    nearjoin.run(*join, "-k", 3)
+    assert len(rows_of(out)) == 3 * 50
