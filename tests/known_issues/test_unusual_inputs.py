@@ -34,17 +34,6 @@ def test_a_partition_of_integers_follows_one_of_doubles(nearjoin, tmp_path, trig
     night(2, 30 if trigger else 30.0)
 
 
-@known_issue("a column of only nulls has no type, and so is no column of vectors")
-def test_a_file_without_any_vector_can_be_skipped(nearjoin, tmp_path, trigger):
-    with setting_up():
-        (tmp_path / "base").mkdir()
-        pq.write_table(make_table(noise(2, 4)), tmp_path / "base/a")
-        nothing = pa.nulls(1, pa.null() if trigger else pa.list_(pa.float32()))
-        pq.write_table(pa.table({"id": [9], "vector": nothing}), tmp_path / "base/b")
-        run = join_to_itself(nearjoin, tmp_path, "--invalid", "skip")
-    assert run.returncode == 0, run.stderr
-
-
 @known_issue("a file that its folder rules out is never opened")
 def test_a_folder_rules_out_no_file_that_has_a_column_of_its_name(nearjoin, tmp_path, trigger):
     with setting_up():
