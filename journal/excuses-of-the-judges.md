@@ -19,7 +19,9 @@ An independent reading listed every allowance in the two judges. Each is now gon
 | Any failure of kind "unavailable" after ten crashes in the seed | Only "workers died while", after ten crashes since that job was sent |
 | Any refusal for 60 s after a read-only state folder, in a storm | Only the refusal that names it. A storm delays its delivery |
 | 25 s to name a stuck scratch | 10 s |
-| Any failure where bad workers are over a quarter of the plan, in a storm | Stays. The promise is for a quarter. The product's third is slack |
+| Any failure where bad workers are over a quarter of the plan, in a storm | Only an error that a bad worker reported about that run. The promise is for a quarter. The product's third is slack |
+| Any failure of a job that a coordinator without the output planned, in a storm | Only one that names the missing marker |
+| No rows from APPROX under a threshold, with `--recall` or any rule on pairs | Gone. It must find what the same first lists give under a loose threshold, and all lists must give the exact rows |
 | Quicker tiles where tuning forces very many | Stays. No time is promised for computing. The limit on waiting leaves computing out, and is the same for all seeds |
 
 One check was wrong. Seed 37890 wanted a worker without the output share named in the report of an index that lay among the inputs. The worker had only been asked for its
@@ -35,6 +37,7 @@ and none twice. The fault run allows one `SET TBLPROPERTIES` for each refresh th
 | One miss in 500 by the lists around a sampled query | Stays. Only the mean recall is promised, and other tests check that against brute force |
 | `LossesCostLittleMoreThanTheirShare` passes with a first width of 5, but not of 4 or 6 | It rested on one seed, and failed once one more read had shifted the random numbers. Three seeds gave 1.19, 1.20 and 1.10 before, and 1.20, 1.17 and 1.11 after, against 1.2. For a while it held only the mean of eight seeds to the same bounds, which was weaker. [It is now as it was](#single-seeds-miss-the-bounds-on-losses), and the mean is a second test |
 | A graceful stop may cause no tile to be sent twice | It failed with the same shift. In 5 of 24 runs one tile was late and was offered again, as meant, and in four of those its holder was not stopping. So late tiles were excused for a while. An independent review called that weaker, and any tile that is redone fails the check again. The seed of the test passes |
+| The bit-flip test left out a log entry of deltalake's | It is back. Of 658 flips in that entry, each left a join's rows right |
 | The manual's Spark recipe is not run without PySpark | Open |
 | Tests that need root skip without it | CI forbids skips |
 
@@ -54,3 +57,6 @@ Both seeds keep the other bounds. The review saw 1.31x with seed 3, at 88da9d8. 
 With that fixed, the slow worker cost seeds 0 to 7 at most 1.11x, and seven of them kept all four bounds. Seed 3 missed two: 1.18x for a dead leader, and 1.16x for a pause.
 That is not the blow's cost. The undisturbed run draws its victims at another moment, so it has another placement, and slower workers that share stripes set a run's pace.
 The undisturbed runs took 148 to 184 s, and five seeds ended sooner after some blow than without. Copies that follow small differences of speed would narrow this, and were not built.
+
+Among equal workers, seeds 0 to 7 all pass the checks of a slow store and of a graceful stop, and a test now holds them to that. They keep 31 of their 32 bounds on losses:
+with one slow worker, seed 6 takes 164.4 s against 164.0. So those bounds still rest on one seed and a mean.

@@ -1,11 +1,29 @@
-# Two simulator seeds end too late (open)
+# Simulator seeds that ended too late
 
-**Found by** a search of 100,000 simulator seeds, at 88da9d8.
+**Found by** searches of 100,000 simulator seeds, at 88da9d8 and at 2475b0b.
 
-**How it showed.** "A healthy core does not finish". Neither hangs: in a scratch build with ten times the limits, each ended and passed every other check. The limits stay as they are, so 29256 still fails. 99570 now takes another course, and passes.
-Others of that search were the fault of a slow worker, which [got every single task](slow-worker-got-every-single-task.md) or [kept its stripes](slow-holder-kept-its-stripes.md). Those are fixed.
+**How it showed.** "A healthy core does not finish". None of these hangs. The limits stay as they are.
+Other seeds were the fault of a slow worker, which [got every single task](slow-worker-got-every-single-task.md), [kept its stripes](slow-holder-kept-its-stripes.md) or [passed for usual](rare-seeds.md).
 
-## Seed 29256, which ends at 507 s
+## Seven seeds drew more work than fits in the limits
+
+These are the simulator's fault. It speeds up a seed whose tuning forces very much work, and its estimate left out four things.
+
+| Seeds of 2475b0b | What the trace shows | What was left out | They now end at |
+|---|---|---|---|
+| 34262, 62120, 99570 | A worker computes most of the time, and a later job takes three times as long as its like | A tile's time followed its predicted cost over a mean that spanned jobs. A later job's predictions are thousands of times larger, so its tiles took up to eightfold | 299, 158 and 245 s |
+| 6378 | The same, with 15 to 18 stripes | The stripes that the planner picks for a forced number of copies | 168 s |
+| 18368, 75877 | The busiest link sends for 142 and 127 s, at 3 MB/s. One job loads 1,407 pieces | Forced copies and passes on slow links, where each piece's framing counts a thousandfold | 86 and 157 s |
+| 16011 | The store is busy throughout with 150 wide rows | Each chunk has one row, and reads its whole row group | 39 s |
+
+**Fix.** `tests/sim/forced_work.cc` counts all four, from the seed's draws alone. Long tiles stay wherever they fit: only the mean within one plan is capped.
+The last column is of 2475b0b with this change, and the two to `Crew` in [rare seeds](rare-seeds.md).
+
+**What was not done.** A least size of chunks would spare a small base its repeated reads, but would leave the simulator's tables with one or two chunks.
+
+**Tests.** `OnlyWorkThatNoSchedulerCouldDoInTimeIsSpedUp` and `ALaterJobsLargerPredictionsDoNotPassTheCapOnTiles`.
+
+## Seed 29256, which ends at 507 s (open)
 
 The maker of a finding sends it whole to the three other roots of the relay tree, and to its own four children. With payloads counted a thousandfold, that is over 550 MB on a link of about 4 MB/s,
 or 150 s, and it happens twice in the first job. The seed's two slow workers have no part in that wait.
@@ -14,13 +32,7 @@ Another maker would not help: it would send four copies, and the first root four
 that gain, since it counts a piece a thousandfold too, and this finding is one piece. It was not built: it changes how every job starts, for speed alone.
 `late_seeds_test.cc` expects the seed to fail.
 
-## Seed 99570, which ends at 532 s
+## Seed 14831 of 909c7c81 (open)
 
-This is the simulator's fault. The only worker computes nearly all the time. The first guess was that the estimate of its work leaves out APPROX's sample, but the first two jobs have that too.
-
-A computation takes the seed's usual time, multiplied by its predicted cost over the mean of all that the process has computed, up to eightfold. That mean spans jobs. The third job's predictions are
-learnt from the jobs before, and are thousands of times theirs. So its tiles take 0.9 s and not 0.11 s, which `KeepWorkFeasible` does not allow for.
-
-Starting the mean afresh with each job, in `Process::Execute`, should mend it. That would lighten the work of many seeds, and an independent check confirmed both: it would cut the eightfold tiles of 300 seeds from 190 to 6. So it should come with long tiles that are drawn on purpose, and was not done.
-
-`replay 49 --hazard standby-input-unmounted` once missed the limit too, and looked alike: three jobs of many forced tiles ran in a row, and in the last the workers computed for 63% to 95% of the time.
+A plan needs one worker, which is then 64 times slower for good while three others idle. It gets all its CPU time, so it has no complaint, and no other member shows what is usual.
+A fix would let a crew grow once its job is far later than predicted. It was not tried. `slow_crew_test.cc` expects the wait.

@@ -229,6 +229,10 @@ std::optional<Admission> ForestallDrafts(Store& store, const Submission& submiss
     Plan resolved = plan;
     ResolveOutput(resolved);
     has_drafts = !FindOtherDrafts(store, resolved).empty();
+    // If the records can store the failure, a fault of theirs has passed.
+    if (has_drafts && refusal.kind() == ErrorKind::kInput &&
+        std::string_view(refusal.what()).find(plan.state_url() + "/") != std::string::npos)
+      throw Error(refusal);
     if (has_drafts) return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
   } catch (const Error& error) {
     // An output that may not be read is itself a reason to refuse.

@@ -99,11 +99,11 @@ void Auditor::OnRecord(const std::string& job_id, Record& job, const std::string
   const bool is_request = url.ends_with("/plan.json");
   if (Plan plan;
       (is_request || url.find("/opened/") != std::string::npos) && ReadRecord(world_.store, url, plan)) {
-    if (job.is_planned) {
-      job.may_fail |= (plan.revision() > 0 || plan.has_opening()) && revision_excuse_(plan);
-      return;
+    if (job.is_planned && plan.revision() == 0 && !plan.has_opening()) return;
+    for (size_t excuse = 0; excuse < failure_excuses_.size(); ++excuse) {
+      if (failure_excuses_[excuse].holds(plan, job.is_planned)) job.failure_excuses.insert(excuse);
     }
-    job.may_fail |= std::ranges::any_of(failure_excuses_, [&](const auto& excuse) { return excuse(plan); });
+    if (job.is_planned) return;
     job.is_planned = !plan.steps().empty();
     if (job.is_planned) on_plan(plan);
   } else if (url.ends_with("/outcome.json")) {
@@ -304,7 +304,8 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
   require(!job.version, "it has a version");
   if (status.state() == JobStatus::CANCELLED) require(job.cancel_sent, "nobody asked for that");
   if (status.state() == JobStatus::FAILED) {
-    require(job.may_fail || Excuses(job, status.failure()),
+    const auto is_cause = [&](size_t excuse) { return failure_excuses_[excuse].is_cause(status); };
+    require(std::ranges::any_of(job.failure_excuses, is_cause) || Excuses(job, status.failure()),
             "for no good cause: " + status.failure().message());
   }
   if (status.state() == JobStatus::SUPERSEDED) require(MayBeSuperseded(job), "no later job has published");

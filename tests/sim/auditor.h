@@ -40,14 +40,12 @@ class Auditor {
   void AllowRefusals(std::function<bool(const Address&, const Failure&)> excuse) {
     refusal_excuses_.push_back(std::move(excuse));
   }
-  // A job may fail if `excuse` holds for its plan, as that is stored.
-  void AllowFailures(std::function<bool(const Plan&)> excuse) {
-    failure_excuses_.push_back(std::move(excuse));
-  }
-  // The same for each later plan of a job.
-  void AllowFailuresOfRevisions(std::function<bool(const Plan&)> excuse) {
-    revision_excuse_ = std::move(excuse);
-  }
+  // A job may fail for that cause if the excuse `holds` for one of its plans, as that is stored.
+  struct FailureExcuse {
+    std::function<bool(const Plan&, bool is_revision)> holds;
+    std::function<bool(const JobStatus&)> is_cause;
+  };
+  void AllowFailures(FailureExcuse excuse) { failure_excuses_.push_back(std::move(excuse)); }
   // `was_accepted` says whether the job had been acknowledged when the request was sent.
   void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted);
 
@@ -83,7 +81,7 @@ class Auditor {
     bool cancel_sent = false;
     bool withdrawn = false;
     bool is_planned = false;
-    bool may_fail = false;
+    std::set<size_t> failure_excuses;  // Those that hold.
     bool has_ending = false;
     std::set<JobStatus::State> stored_states;  // Those of its outcome and its ending.
     std::optional<JobStatus> ending;           // As a client first heard it.
@@ -114,8 +112,7 @@ class Auditor {
   std::map<std::string, Record> jobs_;
   std::map<std::string, Output> outputs_;
   std::vector<std::function<bool(const Address&, const Failure&)>> refusal_excuses_;
-  std::vector<std::function<bool(const Plan&)>> failure_excuses_;
-  std::function<bool(const Plan&)> revision_excuse_ = [](const Plan&) { return false; };
+  std::vector<FailureExcuse> failure_excuses_;
   int worker_crashes_ = 0;
   bool allows_misfits_ = false;
   bool replaced_files_stay_ = true;

@@ -77,7 +77,7 @@ void Mishaps::Arrange(Hazard hazard) {
       return;
     case kSlowLinks:
       world_.real_sizes.of_payloads = [](const PeerMessage& /*message*/, double bytes) {
-        return 1000 * bytes;
+        return kSlowLinkFactor * bytes;
       };
       weather.link_bytes_per_second = dice_.LogReal(3e6, 1e8);
       return;

@@ -8,6 +8,8 @@
 
 namespace nearjoin::sim {
 
+inline constexpr double kSlowLinkFactor = 1000;  // Payloads count so many times on slow links.
+
 class Mishaps {
  public:
   struct Timing {

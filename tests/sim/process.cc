@@ -62,6 +62,7 @@ void Process::Perform(std::function<void()> action) {
 void Process::Deliver(const Address& from, Message message, double seconds) {
   auto receive = [this, &from, message = std::move(message)]() mutable {
     if (message.has_ping()) Send(from, Pong());
+    if (message.has_orders()) run_id_ = message.orders().run_id();
     if (node_) node_->Receive(from, std::move(message));
   };
   seconds > 0 ? Post(seconds, std::move(receive)) : Perform(std::move(receive));
@@ -109,6 +110,11 @@ void Process::Launch(Work work) {
   });
 }
 
+double Process::Predictions::SizeOf(double cost) {
+  seconds += cost;
+  return cost > 0 ? std::clamp(cost * ++count / seconds, 1.0 / 16, 8.0) : 1;
+}
+
 void Process::Execute(Work& work) {
   std::optional<Error> error;
   try {
@@ -132,11 +138,10 @@ void Process::Execute(Work& work) {
   // A read that fails has no rows to decode.
   if (work.lane != Lane::kCompute) return Post((error ? 0 : seconds) + hand_over, std::move(report));
   // The planner's predictions give only the proportions, since it learns them from the job before.
-  predicted_seconds_ += work.cost;
-  const double size =
-      work.cost > 0 ? std::clamp(work.cost * ++computations_ / predicted_seconds_, 1.0 / 16, 8.0) : 1;
-  const double fixed_seconds =
-      size * world_.weather.compute_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
+  const double usual_seconds =
+      std::min(of_all_runs_.SizeOf(work.cost) * world_.weather.compute_seconds,
+               of_run_[run_id_].SizeOf(work.cost) * world_.weather.most_compute_seconds);
+  const double fixed_seconds = usual_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
   const double busy = fixed_seconds > 0 ? fixed_seconds : seconds / machine_.threads;
   computed_seconds_ += busy * machine_.cpu_share;
   computing_until_ = world_.timeline.now() + busy;

@@ -71,6 +71,12 @@ class Process final : public Runtime {
     std::function<void()> on_late;
   };
   struct GivenUp {};
+  struct Predictions {
+    // Counts one more, and compares it with the mean.
+    double SizeOf(double cost);
+    int count = 0;
+    double seconds = 0;
+  };
 
   // Runs `action` if the process still lives then, and not before it is resumed.
   void Post(double seconds, std::function<void()> action);
@@ -99,8 +105,9 @@ class Process final : public Runtime {
   std::map<const Fiber*, Deadline> deadlines_;
   // The compute lane runs one piece of work at a time, on all threads.
   bool computing_ = false;
-  int computations_ = 0;
-  double predicted_seconds_ = 0;  // Of those.
+  std::string run_id_;  // Of its latest orders.
+  std::map<std::string, Predictions> of_run_;
+  Predictions of_all_runs_;
   double computing_until_ = 0;
   double computed_seconds_ = 0;  // By then.
   std::deque<Work> compute_queue_;

@@ -13,6 +13,8 @@
 namespace nearjoin::sim {
 namespace {
 
+constexpr uint32_t kAllLists = 1000;
+
 Auditor::Answer RunUndisturbed(const Job& wanted) {
   constexpr double kLongestSeconds = 60;
   std::deque jobs{wanted};
@@ -58,19 +60,20 @@ bool DropsWorseScores(const JobSpec& spec) {
   return spec.where().starts_with(spec.metric() == JobSpec::L2 ? "score <" : "score >");
 }
 
-// A threshold takes no probe away, so the join must find as many of these as are within it. Empty where the
-// probes depend on what is found.
-std::vector<Match> FoundWithoutThreshold(Job job) {
+Job WithProbes(Job job, uint32_t probes) {
+  job.spec.clear_recall();
+  job.spec.set_nprobe(probes);
+  return job;
+}
+
+// A threshold takes no probe away, and every query probes a list. So the join must find as many of these as
+// are within its threshold. With none at all, a query that falls short would probe further.
+std::vector<Match> FoundWithLooseThreshold(Job job) {
   JobSpec& spec = job.spec;
-  spec.clear_min_score();
-  spec.clear_max_distance();
-  if (DropsWorseScores(spec)) spec.clear_where();
-  const bool is_narrowed =
-      !spec.index().empty() && IndexJobFor(job, "index").spec.base().where() != spec.base().where();
-  const bool may_fall_short = !spec.match_on().empty() || !spec.where().empty() ||
-                              !spec.distinct_on().empty() || !spec.differ_on().empty() ||
-                              !spec.exclude().empty() || spec.exclude_self() || is_narrowed;
-  return spec.nprobe() == 0 || may_fall_short ? std::vector<Match>() : RunUndisturbed(job).value();
+  if (spec.has_max_distance()) spec.set_max_distance(1000);
+  if (spec.has_min_score()) spec.set_min_score(spec.metric() == JobSpec::DOT ? -1000 : -1);
+  if (DropsWorseScores(spec)) spec.set_where(spec.metric() == JobSpec::L2 ? "score < 1000" : "score > -1000");
+  return RunUndisturbed(WithProbes(job, std::max(spec.nprobe(), 1U))).value();
 }
 
 // Base rows may share an id, so only a row whose group is certain counts.
@@ -107,8 +110,9 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   for (const Match& match : *exact) ++counts[match.query_id];
   std::map<Id, size_t> fewest = counts;
   if (has_threshold) {
+    Require(RunUndisturbed(WithProbes(job, kAllLists)) == exact, "the exact rows from a probe of every list");
     fewest.clear();
-    for (const Match& loose : FoundWithoutThreshold(job)) {
+    for (const Match& loose : FoundWithLooseThreshold(job)) {
       if (!loose.rank || !truth.contains(loose.query_id)) continue;
       fewest[loose.query_id] +=
           std::ranges::count(truth[loose.query_id], loose.score_bits, &Match::score_bits) > 0 ? 1 : 0;
@@ -117,7 +121,8 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   for (const auto& [query, matches] : truth) {
     const std::vector<Match>& got = found[query];
     Require(fewest[query] <= got.size() && got.size() <= counts[query],
-            "k rows for each query, or all its matches");
+            std::format("{} to {} rows for a query of {}, not {}", fewest[query], counts[query], job.id,
+                        got.size()));
     if (has_threshold && got.size() == 1 && !got.front().rank) continue;
     auto next = matches.begin();
     for (int64_t rank = 0; const Match& match : got) {

@@ -16,6 +16,7 @@
 #include "sim/bad_nodes.h"
 #include "sim/calm_auditor.h"
 #include "sim/edited_plan.h"
+#include "sim/forced_work.h"
 #include "sim/janitor.h"
 #include "sim/mishaps.h"
 #include "sim/nemesis.h"
@@ -35,8 +36,6 @@ constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
 constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
 // A standby finds the leader within 3 s, which may then wait 10 s for one that has died.
 constexpr double kStandbyReadySeconds = 13;
-constexpr double kForcedWorkSeconds = 150;
-constexpr double kSlowestSpeed = 0.5;
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 constexpr const char* kMainOutput = "/out/main";
@@ -71,11 +70,12 @@ class Scenario {
     }
     if (hazards_.contains(Hazard::kSubmitDuringTakeover)) AddJoinsDuringTakeover();
     if (hazards_.contains(Hazard::kOwnerLost)) world_.weather.compute_seconds = dice_.Real(0.2, 0.6);
-    KeepWorkFeasible();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     const Mishaps::Timing timing{storm_seconds_, first_submit_seconds_, is_calm_};
     mishaps_.emplace(world_, auditor_, cast_, hazards_, timing);
     revisions_.emplace(world_, cast_, hazards_, timing);
+    KeepTilesFeasible(world_.weather, jobs_, cast_.workers.size());
+    if (!is_pinned) KeepTransfersFeasible(world_.weather, jobs_, cast_.workers.size());
     if (is_calm_) {
       calm_auditor_.emplace(world_, auditor_, cast_, *hazards_.begin());
     } else {
@@ -184,24 +184,38 @@ class Scenario {
     });
     if (is_calm_) return;
     // One without the output begins the job on its own disk, if a storm keeps every worker from telling it.
-    auditor_.AllowFailures([this](const Plan& plan) {
-      return plan.revision() == 0 && world_.store.writer != nullptr &&
+    const auto lacks_output = [this](const Plan& plan, bool is_revision) {
+      return !is_revision && plan.revision() == 0 && world_.store.writer != nullptr &&
              world_.store.writer->defects.unmounted == kOutputsUrl;
-    });
+    };
+    const auto names_marker = [](const JobStatus& job) {
+      const std::string& message = job.failure().message();
+      return message.find(kJobMarkerName) != std::string::npos ||
+             message.starts_with("a worker does not see the job's folder");
+    };
+    auditor_.AllowFailures({lacks_output, names_marker});
     // A storm can hide the sound workers from the leader just as it plans a job.
     auditor_.AllowMisfits(hazards_.contains(Hazard::kTooSmall));
     const auto failing = std::ranges::count_if(cast_.bad | std::views::values, MakesTasksFail);
     // The promise covers a quarter of the workers that the job is planned for.
-    auditor_.AllowFailures(
-        [=](const Plan& plan) { return plan.has_fleet() && failing > plan.fleet().workers() / 4; });
     // A revision may leave out just the bad workers, so its size alone does not show that the promise is off.
-    auditor_.AllowFailuresOfRevisions([=, this](const Plan& plan) {
+    const auto are_too_many = [=, this](const Plan& plan, bool is_revision) {
       const size_t bad_or_lost = std::ranges::count_if(cast_.workers, [&](const Address& worker) {
         const Process* process = world_.at(worker).process;
         return cast_.bad.contains(worker) || process == nullptr || process->is_paused();
       });
-      return failing > plan.fleet().workers() / 4 && bad_or_lost > cast_.workers.size() / 4;
+      return plan.has_fleet() && failing > plan.fleet().workers() / 4 &&
+             (!is_revision || bad_or_lost > cast_.workers.size() / 4);
+    };
+    world_.send_watchers.emplace_back([this](const Machine& from, const Message& message) {
+      const Heartbeat& says = message.heartbeat();
+      if (says.has_failure() && cast_.bad.contains(from.address))
+        errors_of_bad_workers_.emplace(RunIdOf(says.run_id()), says.failure().message());
     });
+    const auto is_their_error = [this](const JobStatus& job) {
+      return errors_of_bad_workers_.contains({job.run_id(), job.failure().message()});
+    };
+    auditor_.AllowFailures({are_too_many, is_their_error});
   }
 
   // The first join draws the tables. Any others find workers that still hold stripes of its base.
@@ -281,24 +295,6 @@ class Scenario {
     // Real clocks keep their rate far better than these, and a job's age rests on that.
     for (const Address& node : cast_.coordinators) world_.at(node).clock_rate = 1;
     for (const Address& node : cast_.clients | std::views::drop(first_client)) world_.at(node).clock_rate = 1;
-  }
-
-  // Tuning may force so many tiles on a slow worker that no scheduler could meet the cap.
-  void KeepWorkFeasible() {
-    double tiles = 0;
-    for (const Job& job : jobs_) {
-      const Tuning& tuning = job.spec.tuning();
-      const uint64_t blocks =
-          tuning.block_rows() > 0 ? DivideUp(job.queries.Rows().size(), tuning.block_rows()) : 1;
-      // An approximate join may visit a stripe twice.
-      const int visits = job.spec.approx() ? 2 : 1;
-      tiles += static_cast<double>(blocks * std::max(tuning.stripes(), 1U) * std::max(tuning.passes(), 1U) *
-                                   visits);
-    }
-    const size_t survivors = cast_.workers.size() - cast_.workers.size() / 4;
-    const double longest =
-        kForcedWorkSeconds * kSlowestSpeed * static_cast<double>(survivors) / std::max(tiles, 1.0);
-    world_.weather.compute_seconds = std::min(world_.weather.compute_seconds, longest);
   }
 
   std::string NextJobId() const { return std::format("job{}", jobs_.size()); }
@@ -445,6 +441,7 @@ class Scenario {
   std::deque<Job> jobs_;
   std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.
   std::vector<User*> users_;
+  std::set<std::pair<std::string, std::string>> errors_of_bad_workers_;  // Each after its run.
   bool keeps_replaced_files_ = true;
   std::optional<Mishaps> mishaps_;
   std::optional<Revisions> revisions_;

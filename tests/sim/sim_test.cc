@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "cluster/timeouts.h"
+#include "sim/forced_work.h"
 #include "sim/scale.h"
 #include "sim/scenario.h"
 
@@ -54,6 +55,54 @@ TEST_F(Simulator, ASeedReplaysExactly) {
     EXPECT_EQ(RunSeed(seed).digest, digest) << "tracing changes seed " << seed;
     EXPECT_NE(RunSeed(seed + 1).digest, digest);
   }
+}
+
+TEST_F(Simulator, OnlyWorkThatNoSchedulerCouldDoInTimeIsSpedUp) {
+  const Weather slow{.compute_seconds = 0.6, .link_bytes_per_second = 3e6, .store_bytes_per_second = 5e4};
+  const auto weather_for = [&](const Job& job) {
+    Weather weather = slow;
+    KeepTilesFeasible(weather, {job, job, job}, 8);
+    KeepTransfersFeasible(weather, {job, job, job}, 8);
+    return std::tuple(weather.compute_seconds<slow.compute_seconds, weather.link_bytes_per_second> slow
+                          .link_bytes_per_second,
+                      weather.store_bytes_per_second > slow.store_bytes_per_second);
+  };
+  Job plain;
+  plain.base =
+      plain.queries = {.row_group_rows = 1000, .files = {std::vector<Row>(120, {.vector = {1, 2, 3}})}};
+  EXPECT_EQ(weather_for(plain), std::tuple(false, false, false));
+  Job forced = plain;
+  forced.spec.mutable_tuning()->set_copies(1);
+  forced.spec.mutable_tuning()->set_passes(3);
+  forced.spec.mutable_tuning()->set_block_rows(12);
+  EXPECT_EQ(weather_for(forced), std::tuple(true, true, false));
+  Job wide = plain;
+  for (Row& row : wide.base.files.front()) row.vector.resize(128);
+  EXPECT_EQ(weather_for(wide), std::tuple(false, false, true));
+}
+
+TEST_F(Simulator, ALaterJobsLargerPredictionsDoNotPassTheCapOnTiles) {
+  // Each order makes it compute something a thousand times dearer.
+  struct Computer : Node {
+    explicit Computer(Runtime& own) : runtime(own) {}
+    void Start() override {}
+    void Receive(const Address& /*from*/, Message /*message*/) override {
+      runtime.Spawn(Runtime::Lane::kCompute, cost *= 1000, [] {}, [](const auto& /*error*/) {});
+    }
+    Runtime& runtime;
+    double cost = 1;
+  };
+  World world(0, nullptr);
+  world.weather.compute_seconds = world.weather.most_compute_seconds = 1;
+  world.Add({"w", [](Runtime& runtime) { return std::make_unique<Computer>(runtime); }}, 0);
+  world.timeline.RunFor(1);
+  for (int job = 0; job < 8; ++job) {
+    Message message;
+    message.mutable_orders()->set_run_id(std::to_string(job));
+    world.Send(world.at("w"), "w", message);
+    world.timeline.RunFor(20);
+  }
+  EXPECT_NEAR(world.at("w").busy_seconds, 8, 4);
 }
 
 TEST_F(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
@@ -134,6 +183,21 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
   EXPECT_EQ(RunWithSlowStore(scale).failure, "");
   EXPECT_EQ(RunWithSlowStore(scale, /*has_equal_workers=*/false).failure, "");
   EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
+}
+
+// Among unequal workers, some seeds rightly copy a slow holder's stripe, or offer a late tile again.
+TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoringWithAnySeed) {
+  Pool(std::thread::hardware_concurrency()).ParallelFor(8, [](size_t seed) {
+    Scale scale{.workers = 32,
+                .queries = 200'000,
+                .has_equal_workers = true,
+                .link_bytes_per_second = 200e6,
+                .store_bytes_per_second = 450e6,
+                .store_requests = 4800};
+    scale.seed = seed;
+    EXPECT_EQ(RunWithSlowStore(scale).failure, "") << seed;
+    EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "") << seed;
+  });
 }
 
 TEST_F(Simulator, ASlowShardCostsLittleMoreThanItsOwnBytes) {

@@ -33,6 +33,7 @@ struct Weather {
   // Of an average piece of work on the compute lane, since tables are tiny. 0: as long as the planner
   // predicts.
   double compute_seconds = 0;
+  double most_compute_seconds = kUnlimited;  // For the average within one plan.
 
   double link_bytes_per_second = kUnlimited;  // Of each machine, in each direction.
   double store_bytes_per_second = kUnlimited;

@@ -16,6 +16,17 @@ namespace {
 
 bool Fits(const Heartbeat& worker, const Plan& plan) { return HasMemoryFor(plan, worker.memory_bytes()); }
 
+// Empty if the worker is large enough.
+std::string LackOf(const Heartbeat& worker, const Plan& plan) {
+  const auto lack = [](const char* what, uint64_t has, uint64_t needs) {
+    return std::format("it has {} MiB of {}, and the job needs {} MiB", has / kMiB, what,
+                       DivideUp(needs, kMiB));
+  };
+  if (!Fits(worker, plan)) return lack("memory", worker.memory_bytes(), plan.worker_bytes());
+  if (worker.scratch_bytes() >= plan.worker_scratch_bytes()) return "";
+  return lack("scratch", worker.scratch_bytes(), plan.worker_scratch_bytes());
+}
+
 }  // namespace
 
 bool Crew::StandsBy(const Address& worker) const {
@@ -67,6 +78,10 @@ std::vector<Machine> Crew::SoundMachines() const {
     const auto record = records_.find(worker);
     if (record == records_.end()) return true;
     if (record->second.failure) return false;
+    // One that has sat out and restarted since counts only after its next review.
+    if (!record->second.cause.empty() &&
+        record->second.incarnation != roster_.members().at(worker).latest.incarnation())
+      return false;
     if (!members_.contains(worker)) return !StandsBy(worker);
     const Heartbeat& latest = roster_.members().at(worker).latest;
     return !is_out(worker) && latest.trouble_seconds() <= kTroubleSeconds &&
@@ -106,15 +121,7 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
   if (record.incarnation != latest.incarnation())
     record = {.incarnation = latest.incarnation(), .up_since = now, .cause = record.cause};
   if (!record.failure) record.sound_at = now;
-  const auto lacks = [&](const char* what, uint64_t has, uint64_t needs) {
-    Bar(worker, std::format("it has {} MiB of {}, and the job needs {} MiB", has / kMiB, what,
-                            DivideUp(needs, kMiB)));
-  };
-  if (!Fits(latest, plan_)) {
-    lacks("memory", latest.memory_bytes(), plan_.worker_bytes());
-  } else if (latest.scratch_bytes() < plan_.worker_scratch_bytes()) {
-    lacks("scratch", latest.scratch_bytes(), plan_.worker_scratch_bytes());
-  }
+  if (const std::string lack = LackOf(latest, plan_); !lack.empty()) Bar(worker, lack);
   if (latest.draining() && !members_.contains(worker)) Dismiss(worker);
 }
 
@@ -144,6 +151,11 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
                           now - member.heard_at < 2 * roster_.HeartbeatSeconds(),
                           !Fits(member.latest, plan_));
     if (!records_.at(worker).is_barred) able.push_back(worker);
+  }
+  for (const auto& [worker, member] : roster_.members()) {
+    if (!member.alive || !member.latest.run_id().empty()) continue;
+    if (std::string lack = LackOf(member.latest, plan_); !lack.empty())
+      idle_misfits_[worker] = std::move(lack);
   }
   ailing_ = health_.Review(patients, roster_.alive(), now, store_works);
   for (const auto& [worker, cause] : ailing_) {
@@ -274,6 +286,7 @@ void Crew::Describe(Report& report) const {
   };
   for (const auto& [worker, outsider] : roster_.outsiders()) add(worker, outsider.cause);
   for (const auto& [worker, record] : records_) add(worker, record.cause);
+  for (const auto& [worker, lack] : idle_misfits_) add(worker, lack);
 }
 
 }  // namespace nearjoin

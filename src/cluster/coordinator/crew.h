@@ -132,6 +132,7 @@ class Crew {
   std::map<Address, Record> records_;
   Health health_;
   std::map<Address, std::string> ailing_;
+  std::map<Address, std::string> idle_misfits_;  // Also those among another job's workers.
   Address witness_;
   // Those that have not failed. Asking the planner is dear.
   struct Others {

@@ -431,7 +431,8 @@ std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, 
   seconds.reserve(waits.size());
   for (const auto& [worker, own] : waits)
     seconds.push_back(backlogs[worker] = own.empty() ? 0 : std::ranges::max(own | std::views::values));
-  const auto usual = seconds.begin() + std::ssize(seconds) * 3 / 4;
+  // The worst but for a quarter, all of whom may be slow.
+  const auto usual = seconds.end() - 1 - std::ssize(seconds) / 4;
   std::ranges::nth_element(seconds, usual);
   const auto worst_first = Overdue(waits, *usual, now);
   if (worst_first.empty()) return {};

@@ -33,13 +33,18 @@ std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
 
 // Nothing if it is this coordinator that has lost the output, for which no worker is to blame.
 std::optional<std::vector<Task>> FindMissingParts(Store& store, const Plan& plan,
-                                                  std::span<const Receipt> receipts, Pool& store_pool) {
+                                                  std::span<const Receipt> receipts, Pool& store_pool,
+                                                  bool is_repeat = false) {
   try {
     std::vector<Task> missing = TasksWithMissingParts(store, plan, receipts);
     if (missing.empty()) missing = TasksWithDamagedParts(store, plan, receipts, store_pool);
     if (missing.empty() || SeesOutput(store, plan)) return missing;
   } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable || SeesOutput(store, plan)) throw;
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    if (!SeesOutput(store, plan)) return std::nullopt;
+    if (is_repeat) throw;
+    // It may only just have got the output back.
+    return FindMissingParts(store, plan, receipts, store_pool, /*is_repeat=*/true);
   }
   return std::nullopt;
 }

@@ -42,6 +42,33 @@ TEST_F(CrewTest, AWorkerThatFailsSitsOutUntilItRestarts) {
   EXPECT_THAT(MembersAt(2), SizeIs(4));
 }
 
+TEST_F(CrewTest, ASmallWorkerOfAnotherJobIsNamedIfItHasBeenIdle) {
+  withheld = "a";
+  says["a"].set_memory_bytes(1);
+  says["a"].set_run_id("another");
+  MembersAt(1);
+  EXPECT_EQ(CauseOf("a"), "");
+  says["a"].clear_run_id();
+  MembersAt(2);
+  says["a"].set_run_id("another");
+  MembersAt(3);
+  EXPECT_THAT(CauseOf("a"), HasSubstr("of memory"));
+}
+
+TEST_F(CrewTest, AWorkerThatRestartsAgainIsNotSoundBeforeItsReview) {
+  for (const int incarnation : {2, 3, 4}) {
+    says["a"].set_incarnation(incarnation);
+    MembersAt(incarnation);
+  }
+  ASSERT_THAT(crew.SoundMachines(), SizeIs(3));
+  withheld = "a";  // A review misses it, as while it is down.
+  MembersAt(5);
+  withheld.clear();
+  says["a"].set_incarnation(5);
+  HearAll();
+  EXPECT_THAT(crew.SoundMachines(), SizeIs(3));
+}
+
 TEST_F(CrewTest, AFailedWorkerIsCalledBackIfOneOfThoseThatAreNeededIsHeldUp) {
   plan.mutable_layout()->set_fewest_workers(3);
   crew.NoteFailure("a", FailureOf("a repeated id"), kScoring);

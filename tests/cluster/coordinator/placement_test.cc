@@ -308,6 +308,14 @@ TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreB
   EXPECT_THAT(Relieve(placement, backlogs, 130), IsEmpty());
 }
 
+TEST(Placement, AWholeQuarterOfSlowHoldersIsRelieved) {
+  Placement placement(LayoutOf(4, 1, 2), 0, 1);
+  const std::map<Address, double> backlogs{{"a", 0}, {"b", 0}, {"c", 0}, {"slow", 100}};
+  for (uint32_t stripe = 0; const Address& worker : backlogs | std::views::keys)
+    placement.Add(worker, Holding({stripe++}), 0);
+  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(3));
+}
+
 TEST(Placement, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
   Placement placement(LayoutOf(5, 1, 1), 0, 1);
   std::map<Address, double> backlogs;

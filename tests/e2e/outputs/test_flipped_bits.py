@@ -1,4 +1,4 @@
-"""A flipped bit in a file of nearjoin's leaves a command's rows right, or the command names the damage."""
+"""A flipped bit in any stored file leaves a command's rows right, or the command names the damage."""
 
 import random
 import re
@@ -33,7 +33,6 @@ def flips(folder, times):
     seeded, sound = random.Random(1), folder.with_name("sound")
     shutil.copytree(folder, sound)
     files = [file for file in folder.rglob("*") if file.is_file() and file.stat().st_size]
-    files = [file for file in files if b"delta-rs" not in file.read_bytes()]  # Its entry has no checksum.
     for file in sorted(files, key=lambda file: file.name[:8]):
         for time in range(times):
             data = bytearray(file.read_bytes())

@@ -1,0 +1,13 @@
+# Five faults that each took a rare seed
+
+**Found by** searches of the simulator's seeds, at 2475b0b (the first two rows) and at 909c7c81. None was tried on the real program.
+
+| Seeds | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| 63773 | A sound job failed with "10 workers died" | Only two crashing workers fitted the plan. Each passed for sound between its restart and the next review, which began the wait for a new plan anew | One that has sat out counts only after that review | `AWorkerThatRestartsAgainIsNotSoundBeforeItsReview` |
+| 48265, 79665 | A report did not name a worker that was too small | It was idle among another job's workers, and a job examined only its own | A job names each such worker that it has seen idle | `ASmallWorkerOfAnotherJobIsNamedIfItHasBeenIdle` |
+| 31471 | One slow worker of four held up a job for 150 s | Backlogs were compared with their upper quartile, which is a slow worker's own if a whole quarter is slow | They are compared with the worst but for a quarter | `AWholeQuarterOfSlowHoldersIsRelieved` |
+| 54005 | A leader that lost its keys for 70 ms failed a finished job | The listing of the parts was denied, and the marker was then in sight | It lists them again | `OneDeniedListingOfThePartsFailsNoJob` |
+| 55853 | A job failed for good with "Read-only file system" | Its refusal was stored as a failure just after the state folder took writes again | The client tries again | `ARefusalByRecordsThatTakeWritesAgainIsNotStoredAsAFailure` |
+
+**Cost.** Each review of a crew looks at every worker once more. That was not timed.
