@@ -21,7 +21,8 @@ TEST(LastingFleetTest, AJobThatUnevenWorkersAcceptBearsTheLossOfTheLargestQuarte
       plan.mutable_base()->set_rows(rows);
       try {
         *plan.mutable_fleet() = ChooseLastingFleet(plan, machines);
-        LayOut(plan);
+        *plan.mutable_layout() = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning()).layout;
+        plan.set_worker_bytes(plan.fleet().memory_bytes());
       } catch (const Error& refusal) {
         EXPECT_EQ(refusal.kind(), ErrorKind::kUsage) << refusal.what();
         continue;
