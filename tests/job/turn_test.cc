@@ -95,6 +95,23 @@ TEST_P(OrderTest, AFastClockDoesNotLetTheEarlierJobWin) {
   EXPECT_EQ(End(earlier), JobStatus::SUPERSEDED);
 }
 
+// A marker first has a turn by its leader's clock, which a rival may read before the store has corrected it.
+TEST_P(OrderTest, KnownIssueAFastClockSwapsTwoJobsThatAreAdmittedAtOnce) {
+  const Submission earlier = Ask("earlier", kHour);
+  store.Pass(5 * kSecond);
+  Submission later = Ask("later", kHour);
+  std::optional<Plan> plan;
+  later.age_us = [&, age_us = later.age_us] {
+    const auto is_marker = [](const ObjectInfo& file) { return file.url.ends_with(kJobMarkerName); };
+    Plan any;
+    *any.mutable_spec() = earlier.spec;
+    if (!plan && std::ranges::any_of(store.List(JobMarkersFolder(any)), is_marker)) plan = Admitted(earlier);
+    return age_us();
+  };
+  ASSERT_EQ(Run(later), JobStatus::COMMITTED);
+  EXPECT_EQ(End(plan.value()), JobStatus::COMMITTED) << "it is now superseded, as it should be";
+}
+
 TEST_P(OrderTest, AJobThatMayHaveBeenAcceptedFirstOutweighsADriftButNoMore) {
   int number = 0;
   for (const bool has_committed : {false, true}) {
