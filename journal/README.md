@@ -143,6 +143,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 
 - [The simulator, and what it found](simulator.md)
 - [Checking the promises on real processes](promise-check.md)
+- [Searching for wrong answers](searching-for-wrong-answers.md) (each shortcut with each option)
 - [What the judges excuse](excuses-of-the-judges.md) (the allowances in the simulator and the fault test)
 - [Planting the worst bugs again](planting-the-worst-bugs-again.md) (whether those two would catch them)
 - [What the fixes cost together](cost-of-the-fixes.md)
