@@ -109,6 +109,8 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
   };
   int64_t turn = began.earliest_us;
   for (const Rivals::Unfinished& other : rivals.unfinished) {
+    // A new marker has the turn of its node's clock, until the store has shown that to be wrong.
+    if (other.turn > looked_us && other.marked_us > margin_us && began_later(other.marked_us)) continue;
     if (!began_later(other.turn) || other.marked_us <= margin_us) turn = std::max(turn, other.turn + 1);
   }
   // A job that has committed is passed by its version instead, so that turns return to the clock.

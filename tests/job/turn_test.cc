@@ -19,6 +19,7 @@ class TickingStore : public MemoryStore {
   void Put(const std::string& url, std::string_view bytes) override {
     Pass(write_us);
     MemoryStore::Put(url, bytes);
+    if (const auto step = std::exchange(after_next_put, {})) step();
   }
   void Delete(const std::string& url) override {
     MemoryStore::Delete(url);
@@ -32,6 +33,7 @@ class TickingStore : public MemoryStore {
   int64_t now_us = 1000 * kHour + 1000;
   int64_t write_us = 2000;
   int64_t tick_ms = 1;
+  std::function<void()> after_next_put;
   std::function<void()> after_next_delete;
 };
 
@@ -95,23 +97,6 @@ TEST_P(OrderTest, AFastClockDoesNotLetTheEarlierJobWin) {
   EXPECT_EQ(End(earlier), JobStatus::SUPERSEDED);
 }
 
-// A marker first has a turn by its leader's clock, which a rival may read before the store has corrected it.
-TEST_P(OrderTest, KnownIssueAFastClockSwapsTwoJobsThatAreAdmittedAtOnce) {
-  const Submission earlier = Ask("earlier", kHour);
-  store.Pass(5 * kSecond);
-  Submission later = Ask("later", kHour);
-  std::optional<Plan> plan;
-  later.age_us = [&, age_us = later.age_us] {
-    const auto is_marker = [](const ObjectInfo& file) { return file.url.ends_with(kJobMarkerName); };
-    Plan any;
-    *any.mutable_spec() = earlier.spec;
-    if (!plan && std::ranges::any_of(store.List(JobMarkersFolder(any)), is_marker)) plan = Admitted(earlier);
-    return age_us();
-  };
-  ASSERT_EQ(Run(later), JobStatus::COMMITTED);
-  EXPECT_EQ(End(plan.value()), JobStatus::COMMITTED) << "it is now superseded, as it should be";
-}
-
 TEST_P(OrderTest, AJobThatMayHaveBeenAcceptedFirstOutweighsADriftButNoMore) {
   int number = 0;
   for (const bool has_committed : {false, true}) {
@@ -136,6 +121,17 @@ TEST_P(OrderTest, CommandsThatWaitedTogetherKeepTheirOrder) {
   store.Pass(60 * kSecond);
   ASSERT_EQ(Run(later), JobStatus::COMMITTED);
   EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED);
+}
+
+TEST_P(OrderTest, ATurnThatAFastClockHasYetToCorrectIsNotFollowed) {
+  const Submission earlier = Ask("earlier", kHour);
+  store.Pass(kSecond / 2);
+  const Submission later = Ask("later", kHour);
+  store.Pass(3 * kSecond);
+  Plan first;
+  store.after_next_put = [&] { first = Admitted(earlier); };
+  ASSERT_EQ(Run(later), JobStatus::COMMITTED);
+  EXPECT_EQ(End(first), JobStatus::SUPERSEDED);
 }
 
 TEST_P(OrderTest, AnAcceptedJobStaysTheEarlierWhenEveryClockIsSetBack) {
