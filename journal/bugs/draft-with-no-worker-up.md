@@ -11,6 +11,9 @@ although a standby had the mount.
 inputs does not count. Two coordinators that disagree cannot tell which is right, so the client is told to try again
 until a worker settles it.
 
+Workers that are up and give no answer still count as consent. Asking the standbys then too was tried, and undone: a
+paused worker beside a standby without the mount got sound jobs refused.
+
 **Test.** `NoWorkerYetTest`.
 
 **Cost.** If a standby lacks only the output's mount, the first job for an output is not accepted before a worker is up.

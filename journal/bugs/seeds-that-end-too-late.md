@@ -32,7 +32,6 @@ Another maker would not help: it would send four copies, and the first root four
 that gain, since it counts a piece a thousandfold too, and this finding is one piece. It was not built: it changes how every job starts, for speed alone.
 `late_seeds_test.cc` expects the seed to fail.
 
-## Seed 14831 of 909c7c81 (open)
+## Seed 14831 of 909c7c81
 
-A plan needs one worker, which is then 64 times slower for good while three others idle. It gets all its CPU time, so it has no complaint, and no other member shows what is usual.
-A fix would let a crew grow once its job is far later than predicted. It was not tried. `slow_crew_test.cc` expects the wait.
+See [A small job stayed on one very slow worker](slow-worker-in-a-crew-of-one.md).

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/crew.h"
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <ranges>
 #include <tuple>
@@ -130,6 +131,15 @@ const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
 }
 
+// Only a second worker can show that the first is slow, and take its late tasks. One more comes each time
+// that the delay doubles, until not all can be bad.
+void Crew::NoteDelay(double seconds, double predicted) {
+  const double bearable = kLongTroubleSeconds + 4 * predicted;
+  if (seconds > std::ldexp(bearable, static_cast<int>(helpers_)) &&
+      plan_.layout().most_workers() + helpers_ <= FewOf(roster_.alive()))
+    ++helpers_;
+}
+
 void Crew::NoteAllDone() {
   for (const Address& worker : members_) {
     const Heartbeat& latest = HeartbeatOf(worker);
@@ -206,7 +216,8 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
                          Hash(worker), &worker);
   }
   std::ranges::sort(ranking);
-  const size_t most = plan_.layout().most_workers() > 0 ? plan_.layout().most_workers() : ranking.size();
+  const size_t most =
+      plan_.layout().most_workers() > 0 ? plan_.layout().most_workers() + helpers_ : ranking.size();
   std::set<Address> chosen;
   for (const auto& [ails, is_witness, is_new, is_empty, hash, worker] : ranking) {
     // An ailing worker is better than none.

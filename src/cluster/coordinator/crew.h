@@ -77,6 +77,8 @@ class Crew {
   }
   // `step` is that of the task which failed, and nothing if the worker failed to start the job.
   void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
+  // The job has run for so long. If that is far too long, a small crew takes spare workers.
+  void NoteDelay(double seconds, double predicted);
   // Every task is finished. A worker that still waits for its first read has left its share to the others.
   void NoteAllDone();
   // A worker that was asked to stop has handed over its work.
@@ -134,6 +136,7 @@ class Crew {
   std::map<Address, std::string> ailing_;
   std::map<Address, std::string> idle_misfits_;  // Also those among another job's workers.
   Address witness_;
+  size_t helpers_ = 0;  // Beyond those that the plan wants.
   // Those that have not failed. Asking the planner is dear.
   struct Others {
     bool await_a_plan = false;

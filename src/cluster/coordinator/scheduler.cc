@@ -259,6 +259,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
 void Scheduler::Tick() {
   if (proposal_) return;
   const double now = runtime_.Now();
+  crew_.NoteDelay(now - began_, predicted_seconds_);
   ReviewCrew();
   budget_.Adjust(now);
   Place();

@@ -100,6 +100,8 @@ class Scheduler {
   Hooks hooks_;
   Report earlier_report_;
   Meter meter_;
+  const double began_ = runtime_.Now();
+  const double predicted_seconds_ = Forecast(plan_).SecondsLeft();
   Motion motion_;
   Crew crew_;
   const std::set<Address> warm_workers_ =

@@ -146,6 +146,19 @@ TEST_F(SideBySideTest, ABorrowerThatIsItselfAtFaultFails) {
   EXPECT_THAT(ending->failure().message(), testing::HasSubstr("no way to the input"));
 }
 
+TEST_F(SideBySideTest, KnownIssueInALargerFleetSuchABorrowerWaitsForItsOwnTurn) {
+  AddWorker("ninth");
+  world.timeline.RunFor(1);
+  SpoilReaders(workers.size(), ErrorKind::kInput);
+  SubmitWith(0);
+  world.timeline.RunFor(200);
+  const Ledger ledger(world.store, kStateUrl);
+  EXPECT_FALSE(ledger.ReadEnding(job.id));
+  held.clear();
+  world.timeline.RunFor(30);
+  EXPECT_TRUE(ledger.ReadEnding(job.id));
+}
+
 TEST_F(SideBySideTest, AnUrgentJobGoesOnOnceItsOutputIsBack) {
   world.Crash("second");
   min_workers = kWorkers + 1;

@@ -24,10 +24,7 @@ class SlowCrewTest : public CoordinatorTest {
 
 TEST_F(SlowCrewTest, ASoundWorkerIsEnough) { EXPECT_TRUE(CommitsIfItsWorkerIsSlower(1)); }
 
-// Expected to fail: see the README. A fix makes this test fail until it asks for a commit.
-TEST_F(SlowCrewTest, KnownIssueIdleWorkersDoNotRelieveIt) {
-  EXPECT_FALSE(CommitsIfItsWorkerIsSlower(10'000));
-}
+TEST_F(SlowCrewTest, IdleWorkersRelieveIt) { EXPECT_TRUE(CommitsIfItsWorkerIsSlower(10'000)); }
 
 }  // namespace
 }  // namespace nearjoin::sim

@@ -50,10 +50,22 @@ TEST_F(TurnsTest, AJobWhoseOutputIsMendedGetsItsTurnAmongFailingOnes) {
 }
 
 TEST_F(TurnsTest, AJobWhoseCallsNeitherEndNorFailLetsOthersPassEachTime) {
+  for (const Address& worker : workers) {
+    if (worker != "w0") world.Crash(worker);
+  }
+  world.timeline.RunFor(5);
   bool is_silent = true;
   world.around_write = [&](const Address& writer, const std::string& url) {
     while (is_silent && url.starts_with("/out/") && url.ends_with(".pq")) world.at(writer).process->Sleep(1);
   };
+  // On S3, a silent object meets no deadline while its bucket answers.
+  for (const Address& worker : workers) {
+    world.at(worker).defects.tamper = [](Message& message) {
+      if (!message.has_heartbeat()) return;
+      message.mutable_heartbeat()->clear_trouble();
+      message.mutable_heartbeat()->clear_trouble_seconds();
+    };
+  }
   Submit();
   for (int number = 0; number < 3; ++number) {
     world.timeline.RunFor(10);

@@ -150,6 +150,19 @@ INSTANTIATE_TEST_SUITE_P(Lacking, NoWorkerYetTest,
                          testing::Values(std::pair("first", "/share/out"), std::pair("second", "/share/out"),
                                          std::pair("first", "/share"), std::pair("second", "/share")));
 
+TEST_F(WaitingJobsTest, KnownIssueWorkersThatDoNotAnswerLetALeaderAcceptAJobOnItsOwnDisk) {
+  world.Start("second");
+  leader.unmounted = "/out";
+  for (const Address& worker : workers) world.at(worker).defects.down = "/out";
+  Prepare(job, "/out", "/in-job");
+  Request request = SubmitOf(job);
+  request.mutable_submit()->set_has_standbys(true);
+  ASSERT_TRUE(Ask("first", request, 10).has_job());
+  for (const Address& worker : workers) world.at(worker).defects.down.clear();
+  world.timeline.RunFor(60);
+  EXPECT_THAT(EndingOf(job).failure().message(), testing::HasSubstr("does not see the job's folder"));
+}
+
 class QueuedBehindTest : public WaitingJobsTest {
  protected:
   QueuedBehindTest() {
