@@ -106,21 +106,19 @@ std::string ReadBytes(Store& store, const std::string& table_url, const Json& de
                     offset.is_null() ? 1 : Count(offset), size);
 }
 
-std::vector<uint64_t> DecodeBitmap(std::string_view bytes, uint64_t cardinality) {
+RowSet DecodeBitmap(std::string_view bytes, uint64_t cardinality) {
   if (bytes.size() < kWord || arrow::bit_util::FromLittleEndian(WordAt(bytes, 0)) != kPortableMagic) {
     throw std::domain_error("a deletion vector is not a portable Roaring bitmap");
   }
   bytes.remove_prefix(kWord);
-  const Bitmap bitmap(roaring64_bitmap_portable_deserialize_safe(bytes.data(), bytes.size()),
-                      roaring64_bitmap_free);
+  Bitmap bitmap(roaring64_bitmap_portable_deserialize_safe(bytes.data(), bytes.size()),
+                roaring64_bitmap_free);
   if (!bitmap || !roaring64_bitmap_internal_validate(bitmap.get(), nullptr) ||
       roaring64_bitmap_get_cardinality(bitmap.get()) != cardinality || cardinality > kMaxDeletedRows) {
     throw std::domain_error(
         std::format("a deletion vector does not hold the {} rows that the log says", cardinality));
   }
-  std::vector<uint64_t> rows(cardinality);
-  roaring64_bitmap_to_uint64_array(bitmap.get(), rows.data());
-  return rows;
+  return RowSet(bitmap.release());
 }
 
 }  // namespace
@@ -147,8 +145,7 @@ std::string DeletionVectorFile::Add(std::span<const uint64_t> rows) {
   return descriptor.dump();
 }
 
-std::vector<uint64_t> ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size,
-                                       uint64_t rows) {
+RowSet ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size, uint64_t rows) {
   return DecodeBitmap(ReadStored(store, url, offset, size - std::min(size, 2 * kWord)), rows);
 }
 
@@ -164,6 +161,10 @@ std::string DeletionVectorFileName(const std::string& descriptor) {
 std::vector<uint64_t> ReadDeletedRows(Store& store, const std::string& table_url,
                                       const std::string& descriptor) {
   if (descriptor.empty()) return {};
+  return ReadVector(store, table_url, descriptor).List();
+}
+
+RowSet ReadVector(Store& store, const std::string& table_url, const std::string& descriptor) {
   return Parsing(table_url, [&] {
     const Json fields = ParseJson(descriptor);
     return DecodeBitmap(ReadBytes(store, table_url, fields), Count(fields.at("cardinality")));

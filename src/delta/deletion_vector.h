@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "delta/row_set.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
@@ -33,10 +34,12 @@ class DeletionVectorFile {
   std::string bytes_;
 };
 
-// The ascending rows of a vector in a file, where `size` includes its length and checksum. Iceberg stores its
+// The rows that a descriptor in the log removes.
+RowSet ReadVector(Store& store, const std::string& table_url, const std::string& descriptor);
+
+// The rows of a vector in a file, where `size` includes its length and checksum. Iceberg stores its
 // vectors in the same way. Throws std::domain_error if it is damaged, or has another number of rows.
-std::vector<uint64_t> ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size,
-                                       uint64_t rows);
+RowSet ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size, uint64_t rows);
 
 // The name of the file that a descriptor points to. Empty if the vector is within the log.
 std::string DeletionVectorFileName(const std::string& descriptor);

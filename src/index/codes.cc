@@ -111,16 +111,17 @@ Batch CodedTable::ReadFile(Store& store, int number, const RowRange& live, char*
   source.Prefetch({{file.size() - std::min(file.size(), kLongFooterBytes), file.size()}});
   const table::FileBytes bytes(source, table::PinnedObject(file));
   const auto footer = table::ReadFooter(bytes);
-  const std::vector<uint64_t> hidden = table::DeletedRows(store, table_, file);
-  const uint64_t begin = table::StoredRow(hidden, live.first());
-  const uint64_t end = table::StoredRow(hidden, live.first() + live.count() - 1) + 1;
+  const delta::RowSet deleted = table::DeletedRows(store, table_, file);
+  const uint64_t begin = deleted.AbsentAfter(live.first());
+  const uint64_t end = deleted.AbsentAfter(live.first() + live.count() - 1) + 1;
   const int code_leaf = footer->schema()->ColumnIndex(kCodeColumn);
   table::Expect(code_leaf > kIndexVector && std::cmp_less_equal(end, footer->num_rows()), "it lacks codes");
   const Groups groups = GroupsOfRows(*footer, begin, end);
   source.Prefetch(ChunksOf(groups, *AttributeSchema(table_), code_leaf));
 
   const uint32_t code_bytes = kernel::CodeBytes(table_.dims());
-  auto next_hidden = std::ranges::lower_bound(hidden, begin);
+  const std::vector<uint64_t> hidden = deleted.List(begin, end);
+  auto next_hidden = hidden.begin();
   for (const auto& [start, group] : groups) {
     const table::DenseVectorOffsets offsets(*group->ColumnChunk(kIndexVector), table_.dims());
     const auto copy = [&](uint64_t row, std::optional<std::string_view> code) {

@@ -46,7 +46,7 @@ std::vector<uint64_t> StoredRun::PresentSourceRows(std::span<const uint64_t> sto
     }
     for (size_t number = 0; DataFile file : files()) {
       file.set_deletion_vector(deletion_vectors_[number++]);
-      for (const uint64_t row : table::DeletedRows(store, table_, file))
+      for (const uint64_t row : table::DeletedRows(store, table_, file).List())
         present.at(file.first_position() + row) = kRemoved;
     }
   });

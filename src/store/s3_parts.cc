@@ -3,6 +3,7 @@
 #include <aws/s3/model/UploadPartRequest.h>
 
 #include "base/arithmetic.h"
+#include "base/free_memory.h"
 #include "store/s3_calls.h"
 
 namespace nearjoin {
@@ -36,7 +37,10 @@ std::string PartSender::Send(std::string bytes) {
     under_way_.push_back(std::async(std::launch::deferred, send));  // No thread is to be had.
     under_way_.back().wait();
   }
-  return under_way_.size() >= most ? AwaitOldest() : "";
+  // No plan counts a further buffer, so one is taken only while there is room for many.
+  const bool takes_buffer =
+      under_way_.size() < most && MemoryClaim(most * S3PartBytes(count())).lacking_bytes().value_or(0) == 0;
+  return takes_buffer ? "" : AwaitOldest();
 }
 
 model::CompletedMultipartUpload PartSender::Finish() {

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from harness import wait_until
+from harness import Cluster, Nearjoin, peak_mib, wait_until
 from iceberg_tables import (
     DELETED,
     EQUALITY,
@@ -27,6 +27,7 @@ from iceberg_tables import (
 )
 from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table, read_table
 from pyiceberg import expressions as ex
 from pyiceberg import types
 from pyiceberg.manifest import DataFile
@@ -303,6 +304,30 @@ def test_position_deletes_across_pages_and_row_groups(tmp_path):
         changed = commit(table, [deletes])
         assert_reads(changed, ids(~gone))
         assert_reads(changed.scan("id >= 600"), ids(~gone & (IDS >= 600)))
+
+
+def test_a_long_file_with_most_rows_deleted_keeps_to_the_memory(tmp_path):
+    ids = np.arange(12_000_000)
+    rows = make_table(np.ones((len(ids), 1), np.float32))
+    table = new_table(tmp_path, ROWS.select(["id", "vector"]).schema)
+    table.append(rows.cast(ROWS.select(["id", "vector"]).schema))
+    (path,) = data_files(table)
+    gone = ids[ids % 1000 != 7]
+    paths = pa.DictionaryArray.from_arrays(np.zeros(len(gone), np.int32), [path])
+    pq.write_table(
+        pa.table({"file_path": paths, "pos": gone}), sink := pa.BufferOutputStream(), store_schema=False
+    )
+    table = commit(table, [write(table, "parquet", sink.getvalue()) | {"record_count": len(gone)}])
+    cluster = Cluster(Nearjoin(), tmp_path / "cluster", 1, "--threads", 2, "--memory", "160M")
+    try:
+        result = nearjoin.join(
+            np.ones((1, 1), np.float32), table, 3, out=tmp_path / "out", cluster=cluster.file
+        )
+        assert result.report["base_rows"] == 12_000
+        assert peak_mib(cluster.workers[0]["pid"]) <= 160
+    finally:
+        cluster.down()
+    assert sorted(read_table(tmp_path / "out")["base_id"].to_pylist()) == [7, 1007, 2007]
 
 
 def test_deletion_vectors(tmp_path):

@@ -97,6 +97,21 @@ class IpcFile : public FileReader {
     return survey;
   }
 
+  uint64_t RowsTogether(uint64_t first) const override {
+    const SeekPoints& points = points_[kBatches];
+    const int point = PointAt(first);
+    uint64_t offset = points.offsets(point);
+    const int last =
+        std::ranges::upper_bound(points.offsets(), offset + BytesTogether()) - points.offsets().begin() - 1;
+    uint64_t end = points.before(last);
+    while (end <= first) {
+      const Frame& frame = FrameAt(offset);
+      end = frame.is_plain && frame.rows > 0 ? points.before(point + 1) : end + frame.rows;
+      offset = frame.end();
+    }
+    return end - first;
+  }
+
   void ReadVectors(int column, VectorSink& sink) override {
     const SeekPoints& points = points_[kBatches];
     const int last = std::ranges::lower_bound(points.before(), sink.end()) - points.before().begin();
@@ -149,7 +164,7 @@ class IpcFile : public FileReader {
     uint64_t first_in_file;
   };
 
-  const Frame& FrameAt(uint64_t offset) {
+  const Frame& FrameAt(uint64_t offset) const {
     if (const auto known = frames_.find(offset); known != frames_.end()) return known->second;
     std::optional<Frame> frame = ReadFrame(bytes_, offset);
     Expect(frame.has_value(), "a record batch is missing");
@@ -219,6 +234,16 @@ class IpcFile : public FileReader {
     return dims * arrow::bit_width(VectorElement(*schema_->field(column))) / 8;
   }
 
+  // Compressed bodies are held whole, however little of them is wanted.
+  uint64_t BytesTogether() const { return std::max(kUsualDecodingBytes, bytes_.most_read_bytes()); }
+
+  // Dictionaries stay.
+  void DropBodies(uint64_t offset, uint64_t end) {
+    for (auto body = bodies_.lower_bound(offset); body != bodies_.end() && body->first < end;)
+      body = FrameAt(body->first).message->type() == MessageType::RECORD_BATCH ? bodies_.erase(body)
+                                                                               : std::next(body);
+  }
+
   template <typename Visit>
   void ForEachBatch(int column, uint64_t begin, uint64_t end, const Visit& visit) {
     const SeekPoints& points = points_[kBatches];
@@ -226,13 +251,13 @@ class IpcFile : public FileReader {
     // Bodies wait for the other columns of the same rows, and no longer.
     const uint64_t stop =
         points.offsets(std::ranges::lower_bound(points.before(), end) - points.before().begin());
-    std::erase_if(bodies_, [&](const auto& body) {
-      return (body.first < points.offsets(point) || body.first >= stop) &&
-             FrameAt(body.first).message->type() == MessageType::RECORD_BATCH;
-    });
+    DropBodies(0, points.offsets(point));
+    DropBodies(stop, UINT64_MAX);
     for (uint64_t offset = points.offsets(point), row = points.before(point); row < end;) {
       const Frame& frame = FrameAt(offset);
       if (const uint64_t from = std::max(row, begin), to = std::min(row + frame.rows, end); from < to) {
+        DropBodies(0, offset - std::min(offset, BytesTogether()));
+        DropBodies(offset + BytesTogether(), UINT64_MAX);
         visit(Piece{BodyOf(frame), *LayOut(frame, column), from - row, to - from, from});
       }
       offset = frame.end();
@@ -283,7 +308,7 @@ class IpcFile : public FileReader {
 
   FileBytes bytes_;
   bool is_stream_ = false;
-  std::map<uint64_t, Frame> frames_;
+  mutable std::map<uint64_t, Frame> frames_;
   std::map<uint64_t, BatchBody> bodies_;
   std::unique_ptr<Message> schema_message_;
   std::shared_ptr<arrow::Schema> schema_;

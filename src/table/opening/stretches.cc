@@ -22,10 +22,7 @@ StoredStretch FindMatches(const Snapshot& snapshot, const TableFile& file, const
     const auto passes = FileFilter(snapshot, file).Evaluate(first, count);
     for (uint64_t i = 0; i < count; ++i) is_match[i] = passes->Value(i);
   }
-  const std::vector<uint64_t>& deleted = file.deleted();
-  for (auto row = std::ranges::lower_bound(deleted, first); row != deleted.end() && *row < first + count;
-       ++row)
-    is_match[*row - first] = false;
+  file.deleted().ForEach(first, first + count, [&](uint64_t row) { is_match[row - first] = false; });
   return {file, first, std::move(is_match)};
 }
 

@@ -125,7 +125,7 @@ void DescribeSpans(Store& store, const StoredListing::File& listed, Spans& spans
   }
 }
 
-void AppendPositions(Store& store, const json& span, std::vector<uint64_t>& rows) {
+void AppendPositions(Store& store, const json& span, delta::RowSet& rows) {
   DataFile file = Pin(store, span);
   AddPoints(span.value("points", json()), file);
   const auto reader = OpenFile(store, file, /*skip_invalid=*/false);
@@ -137,27 +137,27 @@ void AppendPositions(Store& store, const json& span, std::vector<uint64_t>& rows
     const auto names =
         name.empty() ? nullptr : ReadColumn<arrow::LargeStringArray>(*reader, "file_path", first, count);
     const auto positions = ReadColumn<arrow::Int64Array>(*reader, "pos", first, count);
+    std::vector<uint64_t> named;
     for (uint64_t i = 0; i < count; ++i) {
-      if (!names || names->Value(i) == name) rows.push_back(positions->Value(i));
+      if (!names || names->Value(i) == name) named.push_back(positions->Value(i));
     }
+    rows.Add(named);
   }
 }
 
 }  // namespace
 
-std::vector<uint64_t> DeletedRows(Store& store, const Snapshot& snapshot, const DataFile& file) {
+delta::RowSet DeletedRows(Store& store, const Snapshot& snapshot, const DataFile& file) {
   if (file.deletion_vector().empty()) return {};
   if (snapshot.table_format() == DELTA)
-    return delta::ReadDeletedRows(store, snapshot.spec().url(), file.deletion_vector());
+    return delta::ReadVector(store, snapshot.spec().url(), file.deletion_vector());
   const json where = json::parse(file.deletion_vector());
   if (where.contains("puffin")) {
     return delta::ReadFramedVector(store, NormalizeUrl(where.at("puffin")), where.at("offset"),
                                    where.at("size"), where.at("rows"));
   }
-  std::vector<uint64_t> rows;
+  delta::RowSet rows;
   for (const json& span : where) NamingFile(span.at("url"), [&] { AppendPositions(store, span, rows); });
-  std::ranges::sort(rows);
-  rows.erase(std::ranges::unique(rows).begin(), rows.end());
   return rows;
 }
 

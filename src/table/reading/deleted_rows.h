@@ -8,17 +8,15 @@
 //                              "first" to "end", with their seek "points", and to those that have a "name".
 #pragma once
 
-#include <cstdint>
-#include <vector>
-
 #include "base/pool.h"
+#include "delta/row_set.h"
 #include "store/store.h"
 #include "table/listing.pb.h"
 
 namespace nearjoin::table {
 
-// Their numbers as stored, ascending. Call it inside NamingFile.
-std::vector<uint64_t> DeletedRows(Store& store, const Snapshot& snapshot, const DataFile& file);
+// Their numbers as stored. Call it inside NamingFile.
+delta::RowSet DeletedRows(Store& store, const Snapshot& snapshot, const DataFile& file);
 
 // Gives each file that has position deletes its `deletion_vector`. One delete file may serve thousands of
 // data files. Such a file is read here, once, so that each of those needs only the pages that name it.

@@ -175,9 +175,7 @@ class RangeReader {
     };
     if (const auto& outside = sink.rejected_outside()) skip(outside->first, outside->second);
 
-    const std::vector<uint64_t>& deleted = file.deleted();
-    const auto deleted_here = std::ranges::subrange(std::ranges::lower_bound(deleted, first),
-                                                    std::ranges::lower_bound(deleted, first + count));
+    const std::vector<uint64_t> deleted_here = file.deleted().List(first, first + count);
     uint64_t position = file.file().first_position() + file.LiveRowsBefore(first);
     const bool has_null_ids = ids && ids->null_count() > 0;
     if (passes == nullptr && sink.IsClean() && !has_null_ids && deleted_here.empty()) {

@@ -42,7 +42,7 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
       deleted_(DeletedRows(store, snapshot, file)),
       is_declared_(snapshot.has_table_version()),
       twin_columns_(snapshot.twin_columns().begin(), snapshot.twin_columns().end()) {
-  Expect(deleted_.empty() || deleted_.back() < reader_->rows(),
+  Expect(deleted_.CountBelow(reader_->rows()) == deleted_.size(),
          "its deletion vector names rows that it lacks");
   if (!snapshot.mapped_schema().empty() && reader_->rows() > 0) {
     reader_ = WithTableNames(std::move(reader_), *SchemaFromBytes(snapshot.mapped_schema()),
@@ -78,13 +78,7 @@ std::shared_ptr<arrow::Array> TableFile::ReadAttribute(const arrow::Field& field
 }
 
 uint64_t TableFile::LiveRowsBefore(uint64_t stored_row) const {
-  return stored_row - (std::ranges::lower_bound(deleted_, stored_row) - deleted_.begin());
-}
-
-uint64_t StoredRow(std::span<const uint64_t> deleted, uint64_t live_rows_before) {
-  const auto passed = std::ranges::partition_point(
-      deleted, [&](const uint64_t& row) { return row - (&row - deleted.data()) <= live_rows_before; });
-  return live_rows_before + (passed - deleted.begin());
+  return stored_row - deleted_.CountBelow(stored_row);
 }
 
 std::string SchemaToBytes(const arrow::FieldVector& fields,

@@ -7,11 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "delta/row_set.h"
 #include "table/file/file_reader.h"
 
 namespace nearjoin::table {
-
-uint64_t StoredRow(std::span<const uint64_t> deleted, uint64_t live_rows_before);
 
 // Rows are numbered as stored, deleted ones included. The snapshot and the file outlive it.
 class TableFile {
@@ -22,7 +21,7 @@ class TableFile {
 
   const DataFile& file() const { return file_; }
   FileReader& reader() const { return *reader_; }
-  const std::vector<uint64_t>& deleted() const { return deleted_; }  // Ascending.
+  const delta::RowSet& deleted() const { return deleted_; }
 
   // -1 if the file lacks the column.
   int Find(const std::string& name) const;
@@ -34,14 +33,14 @@ class TableFile {
 
   // These convert between a row's number as stored, and its number among the rows that are not deleted.
   uint64_t LiveRowsBefore(uint64_t stored_row) const;
-  uint64_t StoredRow(uint64_t live_rows_before) const { return table::StoredRow(deleted_, live_rows_before); }
+  uint64_t StoredRow(uint64_t live_rows_before) const { return deleted_.AbsentAfter(live_rows_before); }
 
  private:
   TableFile(Store& store, const Snapshot& snapshot, const DataFile& file, std::unique_ptr<FileReader> reader);
 
   const DataFile& file_;
   std::unique_ptr<FileReader> reader_;
-  std::vector<uint64_t> deleted_;
+  delta::RowSet deleted_;
   bool is_declared_;
   std::set<std::string> twin_columns_;  // None of them stands in for another.
 };

@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from harness import USAGE
+from harness import USAGE, run_measured
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, read_table
-from peaks import noise, run_within, texts
+from peaks import noise, npy_tables, run_within, texts
 
 QUERIES = make_table(noise(5, 8, seed=1))
 PLAIN = {"compression": "zstd", "use_dictionary": False}
@@ -159,6 +159,27 @@ def test_planning_reads_large_pages_and_batches(nearjoin, tmp_path, format_, fil
     else:
         run_within(nearjoin, 200, *join)
         assert [row[2] for row in read_rows(tmp_path / "out")] == [0, 4, 8]
+
+
+def test_the_first_dims_of_compressed_batches(nearjoin, tmp_path):
+    queries, base = noise(30_000, 2048), make_table(noise(5, 16, seed=1))
+    write_batches(make_table(queries), tmp_path / "queries.arrow", rows=1000)
+    pq.write_table(base, tmp_path / "base.parquet")
+    tables = ["--queries", tmp_path / "queries.arrow", "--base", tmp_path / "base.parquet"]
+    options = ["--use-dims", 16, "-k", 3, "--threads", 2]
+    _, peak = run_measured(nearjoin, "join", *tables, "--out", tmp_path / "out", *options, "--memory", "400M")
+    assert peak <= 160, "only the batches that are being read are held"
+    assert_exact(tmp_path, base, make_table(queries[:, :16]))
+
+
+def test_the_upload_of_one_large_file(nearjoin, tmp_path, monkeypatch):
+    with Minio(tmp_path / "minio") as minio:
+        for name, value in minio.env.items():
+            monkeypatch.setenv(name, value)
+        url = f"{minio.new_bucket()}/out.parquet"
+        tables = npy_tables(tmp_path, 250_000, 200, 8)
+        run_within(nearjoin, 128, "join", *tables, "--out", url, "-k", 40, "--threads", 1)
+        assert pq.read_metadata(url.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 10_000_000
 
 
 def test_many_adjacent_invalid_rows_are_skipped_and_listed(nearjoin, tmp_path):
