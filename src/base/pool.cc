@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/arithmetic.h"
+#include "base/error.h"
 
 namespace nearjoin {
 namespace {
@@ -21,13 +22,17 @@ namespace {
 // Shared with helpers that may start after the loop is over; those find no index left.
 class Loop {
  public:
-  Loop(size_t count, const std::function<void(size_t)>& body)
-      : count_(count), body_(body), unfinished_(static_cast<ptrdiff_t>(count)), failed_index_(count) {}
+  Loop(size_t count, const std::function<void(size_t)>& body, const std::atomic<bool>* is_wanted)
+      : count_(count),
+        body_(body),
+        is_wanted_(is_wanted),
+        unfinished_(static_cast<ptrdiff_t>(count)),
+        failed_index_(count) {}
 
   void Help() {
     for (size_t index = next_++; index < count_; index = next_++) {
       try {
-        if (index < failed_index_) body_(index);
+        if (index < failed_index_) Run(index);
       } catch (...) {
         Fail(index);
       }
@@ -48,8 +53,14 @@ class Loop {
   }
 
  private:
+  void Run(size_t index) const {
+    if (is_wanted_ != nullptr && !*is_wanted_) throw Error(ErrorKind::kUnavailable, "the work was given up");
+    body_(index);
+  }
+
   const size_t count_;
   const std::function<void(size_t)>& body_;
+  const std::atomic<bool>* is_wanted_;
   std::latch unfinished_;
   std::atomic<size_t> next_ = 0;
   std::atomic<size_t> failed_index_;
@@ -93,8 +104,11 @@ Pool::Pool(size_t threads, int niceness)
   threads_->StartOne();
 }
 
+Pool::Pool(Pool& whole, const std::atomic<bool>& is_wanted)
+    : width_(whole.width_), threads_(whole.threads_), is_wanted_(&is_wanted) {}
+
 Pool::~Pool() {
-  if (!threads_) return;
+  if (!threads_ || is_wanted_ != nullptr) return;
   // Running tasks may still post, but they start no more threads.
   std::unique_lock lock(threads_->mutex);
   threads_->queue.stop();
@@ -116,7 +130,7 @@ void Pool::Post(std::function<void()> task) {
 }
 
 void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {
-  const auto loop = std::make_shared<Loop>(count, body);
+  const auto loop = std::make_shared<Loop>(count, body, is_wanted_);
   try {
     for (size_t helper = 1; helper < std::min(count, width_); ++helper) Post([loop] { loop->Help(); });
   } catch (...) {

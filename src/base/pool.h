@@ -1,6 +1,7 @@
 // A bounded set of threads. Any thread may call any method, also from inside a task.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -12,6 +13,8 @@ class Pool {
   // With no threads, all work runs at once on the caller's. It throws if its first thread cannot start, and
   // does without any later one that the system refuses. Its threads are nicer than the caller by `niceness`.
   explicit Pool(size_t threads = 0, int niceness = 0);
+  // The threads of `whole`, for work that may be given up. Its loops throw once `is_wanted` is false.
+  Pool(Pool& whole, const std::atomic<bool>& is_wanted);
   // Waits for running tasks, and drops those not yet started.
   ~Pool();
 
@@ -33,7 +36,8 @@ class Pool {
  private:
   struct Threads;
   size_t width_;
-  std::unique_ptr<Threads> threads_;
+  std::shared_ptr<Threads> threads_;
+  const std::atomic<bool>* is_wanted_ = nullptr;
 };
 
 }  // namespace nearjoin

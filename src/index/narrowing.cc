@@ -16,16 +16,9 @@ namespace {
 using table::Condition;
 using table::Operand;
 
-// Without the brackets that group nothing.
-const Condition& Bare(const Condition& condition) {
-  const Condition* inner = &condition;
-  while (inner->kind != Condition::kNot && inner->parts.size() == 1) inner = inner->parts.data();
-  return *inner;
-}
-
 void ListTerms(const Condition& condition, std::vector<Condition>& terms) {
-  if (Bare(condition).kind != Condition::kAnd) return terms.push_back(condition);
-  for (const Condition& part : Bare(condition).parts) ListTerms(part, terms);
+  if (condition.kind != Condition::kAnd) return terms.push_back(condition);
+  for (const Condition& part : condition.parts) ListTerms(part, terms);
 }
 
 std::vector<Condition> TermsOf(const std::string& filter) {
@@ -34,35 +27,23 @@ std::vector<Condition> TermsOf(const std::string& filter) {
   return terms;
 }
 
-bool AreAlike(const Condition& first, const Condition& second) {
-  const Condition& a = Bare(first);
-  const Condition& b = Bare(second);
+bool AreAlike(const Condition& a, const Condition& b) {
   const auto spelling = [](const Operand& operand) { return std::tie(operand.kind, operand.text); };
   return a.kind == b.kind && a.comparison == b.comparison && std::ranges::equal(a.parts, b.parts, AreAlike) &&
          std::ranges::equal(a.operands, b.operands, {}, spelling, spelling);
 }
 
-void NumberColumns(Condition& condition, std::vector<std::string>& columns) {
-  for (Condition& part : condition.parts) NumberColumns(part, columns);
-  for (Operand& operand : condition.operands) {
-    if (operand.kind != Operand::kColumn) continue;
-    operand.column = std::ranges::find(columns, operand.text) - columns.begin();
-    if (operand.column == columns.size()) columns.push_back(operand.text);
-  }
-}
-
 }  // namespace
 
 std::optional<table::ParsedFilter> FurtherTerms(const std::string& own, const std::string& wanted) {
-  table::ParsedFilter further{{.parts = TermsOf(wanted)}};
-  const std::vector<Condition> all = further.condition.parts;
+  const std::vector<Condition> all = TermsOf(wanted);
+  Condition further{.parts = all};
   for (const Condition& term : TermsOf(own)) {
     const auto is_it = [&](const Condition& other) { return AreAlike(term, other); };
     if (std::ranges::none_of(all, is_it)) return std::nullopt;
-    std::erase_if(further.condition.parts, is_it);
+    std::erase_if(further.parts, is_it);
   }
-  NumberColumns(further.condition, further.columns);
-  return further;
+  return table::FilterOf(std::move(further));
 }
 
 bool CarriesInAnyCase(const Snapshot& indexed, const std::string& name) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <numeric>
 
@@ -32,6 +33,7 @@ constexpr double kSpilledGroupShare = 0.25;
 constexpr double kSmallShortfall = 0.1;
 constexpr double kFalseStrays = 0.02;
 constexpr double kLeastPromise = 2;  // In what the recall lets go.
+constexpr size_t kPieceBytes = 4 * kMiB;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // At most `most` of the queries that have a match, evenly spaced.
@@ -48,7 +50,7 @@ std::vector<uint32_t> MatchedQueries(const Truth& truth, size_t most = SIZE_MAX)
 class Matches {
  public:
   Matches(const Truth& truth, Metric metric, std::vector<uint32_t> queries)
-      : shape_(truth.queries), metric_(metric) {
+      : all_(truth.queries), metric_(metric) {
     // Near queries are quicker to route together.
     std::ranges::stable_sort(queries, {}, [&](uint32_t query) {
       return truth.lists[query].empty() ? 0 : truth.lists[query].front();
@@ -57,7 +59,20 @@ class Matches {
     numbers = std::move(queries);
   }
 
-  Matrix queries() const { return {values_.data(), lists.size(), shape_.dims, shape_.is_double}; }
+  uint32_t dims() const { return all_.dims; }
+
+  // Calls visit(first, vectors). Vectors may be long, so only a few are copied at a time.
+  template <typename Visit>
+  void ForEachPiece(const Visit& visit) const {
+    const size_t step = DivideUp(kPieceBytes, std::max<size_t>(all_.row_bytes(), 1));
+    std::vector<std::byte> values(std::min(step, rows_.size()) * all_.row_bytes());
+    for (size_t first = 0; first < rows_.size(); first += step) {
+      const size_t count = std::min(step, rows_.size() - first);
+      for (size_t i = 0; i < count; ++i)
+        std::memcpy(&values[i * all_.row_bytes()], all_.Slice(rows_[first + i], 1).data, all_.row_bytes());
+      visit(first, Matrix{values.data(), count, all_.dims, all_.is_double});
+    }
+  }
 
   bool IsSievedOut(size_t match, const ProbeRule& rule) const {
     return rule.has_margin() && !margins.empty() && margins[match] > rule.margin();
@@ -65,9 +80,8 @@ class Matches {
 
   // Of the nearer of each match's lists. No priority finds one that the sieve loses.
   Ragged<Rating> Rate(const Router& router, const ProbeRule& rule, Pool& pool) const {
-    Ragged<Rating> ratings = router.Rate(queries(), lists, pool);
-    const Ragged<Rating> of_twins =
-        twin_lists.size() > 0 ? router.Rate(queries(), twin_lists, pool) : ratings;
+    Ragged<Rating> ratings = Rate(router, lists, pool);
+    const Ragged<Rating> of_twins = twin_lists.size() > 0 ? Rate(router, twin_lists, pool) : ratings;
     for (size_t match = 0; Rating& rating : ratings.values) {
       rating = std::ranges::min(rating, of_twins.values[match], {}, &Rating::excess);
       if (IsSievedOut(match++, rule)) rating = {kNever, kNever};
@@ -83,9 +97,19 @@ class Matches {
   std::vector<double> floors;
 
  private:
+  Ragged<Rating> Rate(const Router& router, const Ragged<uint32_t>& rated, Pool& pool) const {
+    Ragged<Rating> ratings{rated.offsets};
+    ForEachPiece([&](size_t first, const Matrix& queries) {
+      Ragged<uint32_t> some;
+      for (size_t i = 0; i < queries.rows; ++i) some.Append(rated[first + i]);
+      const std::vector<Rating> more = router.Rate(queries, some, pool).values;
+      ratings.values.insert(ratings.values.end(), more.begin(), more.end());
+    });
+    return ratings;
+  }
+
   void Add(const Truth& truth, size_t query) {
-    const auto* bytes = static_cast<const std::byte*>(truth.queries.Slice(query, 1).data);
-    values_.insert(values_.end(), bytes, bytes + shape_.row_bytes());
+    rows_.push_back(truth.rows.empty() ? query : truth.rows[query]);
     lists.Append(truth.lists[query]);
     floors.push_back(truth.floors[query]);
     if (truth.twin_lists.size() > 0) twin_lists.Append(truth.twin_lists[query]);
@@ -96,9 +120,9 @@ class Matches {
     }
   }
 
-  Matrix shape_;
+  Matrix all_;
   Metric metric_;
-  std::vector<std::byte> values_;
+  std::vector<uint32_t> rows_;
 };
 
 double SampledRows(const Lists& lists) {
@@ -119,23 +143,10 @@ class Trial {
         sample_(sample),
         is_met_(sample.lists.values.size()) {
     const size_t queries = sample.lists.size();
-    std::vector<double> floors = sample.floors;
-    for (size_t start = 0; start < queries; start = nearest.size()) {
-      const FirstRound first =
-          router.Probe(sample.queries().Slice(start, queries - start), rule, pool, kRoom);
-      const size_t count = first.lists.size();
-      outlooks.insert(outlooks.end(), first.outlooks.begin(), first.outlooks.end());
-      for (size_t i = 0; i < count; ++i) {
-        first_probes[start + i] = Meet(start + i, first.lists[i]);
-        nearest.Append(first.lists[i].first(std::min(first.lists[i].size(), DivideUp(4 * kRoom, queries))));
-      }
-      for (size_t i = 0; i < count;) {
-        const Ragged<uint32_t> further = router.ProbeFurther(
-            sample.queries().Slice(start, count), first, std::span(floors).subspan(start), rule, pool, kRoom);
-        for (; i < further.size(); floors[start + i++] = kNever)
-          further_probes[start + i] = Meet(start + i, further[i]);
-      }
-    }
+    sample.ForEachPiece([&](size_t first, const Matrix& piece) {
+      for (size_t done = 0; done < piece.rows;)
+        done += TrySome(router, piece.Slice(done, piece.rows - done), first + done, rule, pool);
+    });
     for (size_t query = 0; query < queries; ++query) {
       if (sample.lists[query].empty()) continue;
       double found = 0;
@@ -155,6 +166,27 @@ class Trial {
 
  private:
   static constexpr size_t kRoom = 1 << 18;  // In probes.
+
+  // `vectors` are those of the queries from `start` on. Returns how many of them it has tried.
+  size_t TrySome(const Router& router, const Matrix& vectors, size_t start, const ProbeRule& rule,
+                 Pool& pool) {
+    const FirstRound first = router.Probe(vectors, rule, pool, kRoom);
+    const size_t count = first.lists.size();
+    const size_t most_nearest = DivideUp(4 * kRoom, sample_.lists.size());
+    outlooks.insert(outlooks.end(), first.outlooks.begin(), first.outlooks.end());
+    for (size_t i = 0; i < count; ++i) {
+      first_probes[start + i] = Meet(start + i, first.lists[i]);
+      nearest.Append(first.lists[i].first(std::min(first.lists[i].size(), most_nearest)));
+    }
+    std::vector<double> floors(&sample_.floors[start], &sample_.floors[start] + count);
+    for (size_t i = 0; i < count;) {
+      const Ragged<uint32_t> further =
+          router.ProbeFurther(vectors.Slice(0, count), first, floors, rule, pool, kRoom);
+      for (; i < further.size(); floors[i++] = kNever)
+        further_probes[start + i] = Meet(start + i, further[i]);
+    }
+    return count;
+  }
 
   // Returns how many they are.
   double Meet(size_t query, std::span<const uint32_t> probes) {
@@ -237,7 +269,7 @@ double ReachFor(const Matches& sample, const Trial& first, Metric metric, double
   for (size_t query = 0; query < reaches.size(); ++query)
     reaches[query] = first.outlooks[query].NextReach(sample.floors[query], metric);
   std::ranges::sort(reaches);
-  const double dims = sample.queries().dims;
+  const double dims = sample.dims();
   return std::clamp(reaches[static_cast<size_t>(kDoubtedShare * reaches.size())],
                     DeviationsFor(recall) / std::sqrt(dims),
                     DeviationsFor(recall) / std::sqrt(std::min(dims, kFewestFilledDims)));

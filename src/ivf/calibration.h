@@ -15,6 +15,7 @@ namespace nearjoin::ivf {
 // many, some may stand for all.
 struct Truth {
   Matrix queries;
+  std::vector<uint32_t> rows;   // Optional: where in `queries` each one is.
   Ragged<uint32_t> lists;       // Of each match.
   Ragged<uint32_t> twin_lists;  // If rows spill.
   Ragged<Guess> guesses;        // If the lists are to be sieved.

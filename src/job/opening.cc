@@ -15,8 +15,10 @@
 #include "job/replanning.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
+#include "planner/memory_budget.h"
 #include "table/listing/stored_listing.h"
 #include "table/packed_files.h"
+#include "work/file_lists.h"
 
 namespace nearjoin {
 namespace {
@@ -57,6 +59,14 @@ void RequireLikelyFit(const Plan& plan) {
   } catch (const Error&) {
     RequireFit(plan);
   }
+}
+
+// One worker makes the plan. Any that is too small for that leaves it to the others.
+void RequireRoomToPlan(const Inputs& inputs, std::span<const Machine> machines) {
+  const Machine largest = std::ranges::max(machines, {}, &Machine::memory_bytes);
+  // As ReadingRoom::SizeForPlanning does, it leaves an eighth for reads.
+  if (const uint64_t bytes = BytesToPlan(inputs); bytes > kMiB)
+    TasksThatFit(bytes / 7 * 8, FleetOf({&largest, 1}));
 }
 
 std::optional<double> GuessRealWork(const Plan& plan) {
@@ -105,8 +115,9 @@ Product SurveyFiles(const Plan& plan, uint32_t task, Store& store) {
 
 void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Pool& store_pool) {
   const Ledger ledger(store, accepted.state_url());
-  const Opening opening = OpeningOf(accepted);
+  Opening opening = OpeningOf(accepted);
   Inputs inputs = InputsOf(accepted, opening);
+  opening.mutable_tables()->DeleteSubrange(0, opening.tables_size());
   if (opening.has_index_version())
     inputs.index = FindIndex(store, accepted.spec().index(), opening.index_version());
   for (uint64_t number = 0; number < inputs.tables.size(); ++number) {
@@ -134,6 +145,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
                                          }};
   store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
   if (is_partition) output->FitResult(plan);
+  inputs = {};
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes(), machine.cache()});
@@ -185,6 +197,7 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   *plan.mutable_fleet() = plan.steps().empty() ? ChooseFleet(plan, machines) : FleetOf(machines);
   if (plan.steps().empty()) {
     RequireLikelyFit(plan);
+    RequireRoomToPlan(inputs, machines);
     if (const auto work = GuessRealWork(plan)) opening.set_guessed_work(*work);
   }
   plan.clear_steps();
@@ -199,7 +212,7 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   const uint64_t slots =
       std::min(layout.reads_per_fleet(), plan.fleet().workers() * layout.reads_per_worker());
   // Two rounds of tasks, since a few more would take a whole third. Each table may have a short one.
-  const uint64_t full_tasks = 2 * slots - inputs.tables.size();
+  const uint64_t full_tasks = std::max<uint64_t>(2 * slots, inputs.tables.size() + 1) - inputs.tables.size();
   const uint64_t files_per_task =
       plan.spec().tuning().opens_on_workers()
           ? 1

@@ -40,16 +40,21 @@ double KeyLists::ShareOfOwnKey() const {
   return std::inner_product(sizes.begin(), sizes.end(), sizes.begin(), 0.0) / (rows * rows);
 }
 
-Ragged<uint32_t> KeyLists::ProbesOf(const JobSpec& spec, const Rows& tile_queries,
-                                    const Ragged<uint32_t>& leaves) const {
+std::vector<uint32_t> KeyLists::KeysOf(const JobSpec& spec, const Rows& tile_queries) const {
+  return keys_.OfQueries(*tile_queries.batch, Columns::OfTile(spec).match_keys);
+}
+
+Ragged<uint32_t> KeyLists::ProbesOf(std::span<const uint32_t> keys, Probes leaves, size_t most) const {
   Ragged<uint32_t> probes;
-  for (const uint32_t key : keys_.OfQueries(*tile_queries.batch, Columns::OfTile(spec).match_keys)) {
-    if (key != KeyNumbers::kNone && leaves.size() == 0) {
+  for (size_t query = 0; query < keys.size() && probes.values.size() < most; ++query) {
+    const uint32_t key = keys[query];
+    if (key != KeyNumbers::kNone && leaves.offsets.empty()) {
       for (uint32_t list = first_lists_[key]; list < first_lists_[key + 1]; ++list)
         probes.values.push_back(list);
     } else if (key != KeyNumbers::kNone) {
       const auto end = leaf_of_list_.begin() + first_lists_[key + 1];
-      for (const uint32_t leaf : leaves[probes.size()]) {
+      for (uint32_t probe = leaves.offsets[query]; probe < leaves.offsets[query + 1]; ++probe) {
+        const uint32_t leaf = leaves.lists[probe];
         const auto found = std::lower_bound(leaf_of_list_.begin() + first_lists_[key], end, leaf);
         if (found != end && *found == leaf) probes.values.push_back(found - leaf_of_list_.begin());
       }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ragged.h"
+#include "kernel/search.h"
 #include "partition/match_keys.h"
 #include "plan/plan.pb.h"
 
@@ -23,10 +24,11 @@ class KeyLists {
   // rows.
   double ShareOfOwnKey() const;
 
+  // The number of each query's key.
+  std::vector<uint32_t> KeysOf(const JobSpec& spec, const Rows& tile_queries) const;
   // For each query, the lists of its key that lie in its `leaves`. If `leaves` is empty, all the lists of its
-  // key.
-  Ragged<uint32_t> ProbesOf(const JobSpec& spec, const Rows& tile_queries,
-                            const Ragged<uint32_t>& leaves) const;
+  // key. It stops after the query that brings them to `most`.
+  Ragged<uint32_t> ProbesOf(std::span<const uint32_t> keys, Probes leaves, size_t most) const;
 
  private:
   KeyNumbers keys_;

@@ -78,11 +78,11 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
           static_cast<size_t>(lists.value_length(query))};
 }
 
-// Some of the answers, as the calibration takes them.
+// Some of the answers, as the calibration takes them. They outlive it.
 struct Answered {
   Answered(const Plan& plan, const Batch& answers, const std::vector<uint32_t>& chosen)
-      : rows{Take(answers, ToArray(chosen))},
-        truth{.queries = rows.vectors(),
+      : truth{.queries = Rows{answers}.vectors(),
+              .rows = chosen,
               .sought_share = plan.spec().k() / static_cast<double>(ExpectedMatches(plan.base()))} {
     for (const uint32_t query : chosen) {
       truth.lists.Append(OfQuery<uint32_t>(*answers, kNeighbourLists, query));
@@ -98,7 +98,6 @@ struct Answered {
     if (truth.guesses.values.empty()) truth.guesses = {};
   }
 
-  Rows rows;
   ivf::Truth truth;
 };
 

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "partition/columns.h"
-#include "plan/condition.h"
 #include "plan/spec.h"
 
 namespace nearjoin {
@@ -24,23 +23,21 @@ MeritRange MeritsAt(const JobSpec& spec, double score) {
 
 }  // namespace
 
-ScoreBounds::ScoreBounds(const JobSpec& spec, const table::PairFilter& filter,
+ScoreBounds::ScoreBounds(const JobSpec& spec, const ConditionTests& tests,
                          const table::PairFilter::Values& queries)
     : thresholds(queries.rows, ThresholdOf(spec)) {
   const bool by_distance = MetricOf(spec) == Metric::kL2;
   const table::Outcome worse = by_distance ? table::kGreater : table::kLess;
   const table::Outcome better = by_distance ? table::kLess : table::kGreater;
-  const auto bars = [&](const table::PairComparison& term) {
+  const auto bars = [&](const ConditionTests::OfScore& term) {
     return !term.outcomes[better] || (term.outcomes[worse] && !term.outcomes[table::kEqual]);
   };
-  const std::vector<table::PairComparison> terms = ClausesOf(filter.parsed()).of_score;
-  barred_per_query = std::ranges::count_if(terms, bars);
+  barred_per_query = std::ranges::count_if(tests.of_score, bars);
   all_barred.resize(queries.rows * barred_per_query, {-kInfinity, -kInfinity});
 
-  for (size_t place = 0; const table::PairComparison& term : terms) {
-    const auto aligned = filter.Align(term);
-    const auto bounds = std::static_pointer_cast<arrow::DoubleArray>(
-        aligned ? filter.Evaluate(aligned->second, queries) : nullptr);
+  for (size_t place = 0; const ConditionTests::OfScore& term : tests.of_score) {
+    const auto bounds =
+        std::static_pointer_cast<arrow::DoubleArray>(term.bound ? queries.Of(*term.bound) : nullptr);
     const table::Outcomes& takes = term.outcomes;
     for (int64_t query = 0; query < queries.rows; ++query) {
       if (!bounds || bounds->IsNull(query) ||
@@ -62,10 +59,16 @@ ScoreBounds::ScoreBounds(const JobSpec& spec, const table::PairFilter& filter,
 
 std::vector<double> ThresholdsOf(const Plan& plan, const Rows& queries) {
   const JobSpec& spec = plan.spec();
-  const auto filter = ConditionOf(spec, plan.queries(), plan.base());
-  if (!filter) return std::vector(queries.size(), ThresholdOf(spec));
+  const auto tests = ConditionTests::Of(plan);
+  if (!tests) return std::vector(queries.size(), ThresholdOf(spec));
   const Batch columns = Columns::OfQueries(spec).of_condition.Of(queries.batch);
-  return ScoreBounds(spec, *filter, filter->ValuesOf(table::Term::kQuery, *columns)).thresholds;
+  const size_t step = tests->QueriesAtOnce(queries.size());
+  std::vector<double> thresholds(queries.size());
+  for (size_t first = 0; first < queries.size(); first += step) {
+    const auto values = tests->filter->ValuesOf(table::Term::kQuery, *columns->Slice(first, step));
+    std::ranges::copy(ScoreBounds(spec, *tests, values).thresholds, &thresholds[first]);
+  }
+  return thresholds;
 }
 
 }  // namespace nearjoin

@@ -4,15 +4,13 @@
 
 #include <vector>
 
-#include "kernel/pair_condition.h"
-#include "plan/plan.pb.h"
-#include "table/filter/pair_filter.h"
+#include "join/condition_tests.h"
 #include "table/rows.h"
 
 namespace nearjoin {
 
 struct ScoreBounds {
-  ScoreBounds(const JobSpec& spec, const table::PairFilter& filter, const table::PairFilter::Values& queries);
+  ScoreBounds(const JobSpec& spec, const ConditionTests& tests, const table::PairFilter::Values& queries);
 
   PerQuery<MeritRange> barred() const { return {all_barred.data(), barred_per_query}; }
 

@@ -9,6 +9,7 @@
 #include "base/choices.h"
 #include "base/count_up.h"
 #include "exchange/keys.h"
+#include "join/block.h"
 #include "join/id_room.h"
 #include "join/ranked_condition.h"
 #include "join/row_filter.h"
@@ -16,9 +17,9 @@
 #include "join/sketch.h"
 #include "kernel/prepare/preparation.h"
 #include "kernel/promise.h"
+#include "kernel/search_slices.h"
 #include "kernel/workers.h"
 #include "partition/assignment.h"
-#include "plan/condition.h"
 #include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -192,9 +193,9 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.lists = key_lists_->size();
     input.list_of_row = key_lists_->of_rows();
   }
-  if (auto filter = ConditionOf(plan.spec(), plan.queries(), plan.base())) {
+  if (auto tests = ConditionTests::Of(plan)) {
     const Batch rows = columns_.of_condition.count > 0 ? OfAll(loaded, columns_.of_condition, pool) : labels_;
-    condition_ = std::make_shared<RankedCondition>(*std::move(filter), *rows);
+    condition_ = std::make_shared<RankedCondition>(std::move(tests), *rows);
     input.ranks = condition_->ranks();
   }
   if (columns_.group_keys.count > 0)
@@ -226,20 +227,15 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
                 .floors = {tile.floors.merits().data(), queries.size()},
                 .distinct = groups_.has_value(),
                 .memo = tile.memo};
-  const Ragged<uint32_t> by_key =
-      key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
-  const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
-  if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
+  if (tile.probes.size() > 0) search.probes = {tile.probes.offsets, tile.probes.values};
   if (tile.floors.has_margin() && tile.probes.size() > 0) search.margin = tile.floors.margin();
   const RowFilter filter(spec, queries, ids_, differ_keys_);
   if (filter.may_exclude()) {
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
     search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
   }
-  if (!tile.errors.empty()) return Doubt(spec, tile, search, pool);
-  Hits hits = coded_shard_ ? coded_shard_->Find(search, fetch, pool)
-              : condition_ ? FindWhere(spec, queries, search, pool)
-                           : shard_->Find(search, pool);
+  if (!tile.errors.empty()) return Doubt(plan, tile, search, pool);
+  Hits hits = coded_shard_ ? coded_shard_->Find(search, fetch, pool) : Find(plan, queries, search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
   uint64_t id_bytes = groups_ ? groups_->BytesOf(hits.rows) : 0;
   if (const auto* strings = dynamic_cast<const arrow::LargeBinaryArray*>(labels_->column(kIdLabel).get())) {
@@ -247,13 +243,14 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   }
   // Arrow takes them into a buffer that it grows by copying.
   const RoomForIds room(plan, id_bytes, 2 * id_bytes);
-  const uint64_t pairs = plan.has_approx() && probes.size() == 0
+  const uint64_t pairs = plan.has_approx() && !key_lists_ && tile.probes.size() == 0
                              ? PairsWithDirection(hits.pairs, search.queries, MetricOf(spec))
                              : hits.pairs;
   return {ToCandidates(std::move(hits), search.queries, kind, pool), pairs};
 }
 
-Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const {
+Scored Stripe::Doubt(const Plan& plan, const TileInput& tile, Search search, Pool& pool) const {
+  const JobSpec& spec = plan.spec();
   Require(Supports(Shortcut::kSketches, spec) && !search.margin && shard_, "a search that sketches support");
   NoteShortcut("sketches");
   std::vector<double> floors(tile.errors.size());
@@ -263,7 +260,7 @@ Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, 
   search.k = 1;
   search.distinct = false;
   search.stops_at_first = true;
-  const Hits hits = condition_ ? FindWhere(spec, tile.queries, search, pool) : shard_->Find(search, pool);
+  const Hits hits = Find(plan, tile.queries, search, pool);
   Scored scored{Candidates::None(0)};
   for (uint32_t query = 0; query < floors.size(); ++query) {
     if (hits.offsets[query + 1] > hits.offsets[query]) scored.doubted.push_back(query);
@@ -272,13 +269,36 @@ Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, 
   return scored;
 }
 
-Hits Stripe::FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const {
-  const table::PairFilter& filter = condition_->filter();
+// A long condition or a large key takes much memory for each query, so then they go some at a time.
+Hits Stripe::Find(const Plan& plan, const Rows& queries, const Search& search, Pool& pool) const {
+  const size_t step = condition_ ? condition_->tests().QueriesAtOnce(queries.size()) : queries.size();
+  const auto keys = key_lists_ ? key_lists_->KeysOf(plan.spec(), queries) : std::vector<uint32_t>();
+  Hits hits{{0}};
+  for (size_t first = 0; first < queries.size(); first = hits.offsets.size() - 1) {
+    Search some = kernel::SliceOf(search, first, std::min(step, queries.size() - first));
+    Ragged<uint32_t> by_key;
+    if (key_lists_) {
+      by_key = key_lists_->ProbesOf(
+          std::span(keys).subspan(first, some.queries.rows), some.probes,
+          SizeOf("probes of keys at once", queries.size(), std::max(MostProbes(plan), queries.size())));
+      some = kernel::SliceOf(search, first, by_key.size());
+      some.probes = {by_key.offsets, by_key.values};
+    }
+    kernel::Append(
+        hits, condition_ ? FindWhere(plan.spec(), queries.batch->Slice(first, some.queries.rows), some, pool)
+                         : shard_->Find(some, pool));
+  }
+  return hits;
+}
+
+Hits Stripe::FindWhere(const JobSpec& spec, const Batch& queries, Search search, Pool& pool) const {
+  const ConditionTests& tests = condition_->tests();
   const auto values =
-      filter.ValuesOf(table::Term::kQuery, *Columns::OfTile(spec).of_condition.Of(queries.batch));
+      tests.filter->ValuesOf(table::Term::kQuery, *Columns::OfTile(spec).of_condition.Of(queries));
   const std::vector<RankRange> ranges = condition_->RangesOf(values);
-  const ScoreBounds bounds(spec, filter, values);
-  search.condition = {condition_->test(), {ranges.data(), condition_->ranges_per_query()}, bounds.barred()};
+  const ScoreBounds bounds(spec, tests, values);
+  search.condition = {
+      tests.ranges > 0 ? &tests.test : nullptr, {ranges.data(), tests.ranges}, bounds.barred()};
   if (search.stops_at_first) search.condition.barred = {};
   search.floors_are_thresholds = std::ranges::equal(search.floors, bounds.thresholds);
   return shard_->Find(search, pool);

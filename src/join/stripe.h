@@ -30,8 +30,9 @@ struct TileInput {
   Rows queries;             // With Columns::OfTile.
   Ragged<uint32_t> probes;  // The lists of each query. Empty: every query meets every row.
   Floors floors;
-  std::vector<float> errors;          // Set if the queries are only rough ones. See join/sketch.h.
-  kernel::QueryMemo* memo = nullptr;  // As in Search.
+  std::vector<float> errors;                     // Set if the queries are only rough ones. See join/sketch.h.
+  kernel::QueryMemo* memo = nullptr;             // As in Search.
+  const std::atomic<bool>* is_wanted = nullptr;  // Optional. The search throws soon after it turns false.
 };
 
 struct Scored {
@@ -73,8 +74,9 @@ class Stripe {
   // Calls back with each slot that has some of these rows, which rise, and their numbers in that slot.
   void ForEachSlot(std::span<const uint32_t> rows,
                    const std::function<void(const HeldRows&, std::vector<uint32_t>)>& take) const;
-  Hits FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const;
-  Scored Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const;
+  Hits Find(const Plan& plan, const Rows& queries, const Search& search, Pool& pool) const;
+  Hits FindWhere(const JobSpec& spec, const Batch& queries, Search search, Pool& pool) const;
+  Scored Doubt(const Plan& plan, const TileInput& tile, Search search, Pool& pool) const;
   Candidates ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const;
 
   uint32_t number_;

@@ -89,16 +89,20 @@ std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::spa
   }));
 }
 
-std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries, const Ragged<uint32_t>& probes) {
+std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
+                                 const std::function<Ragged<uint32_t>(size_t)>& probes_from) {
   const std::vector<float> guessed = LoadsByCounts(base, queries);
   std::vector<double> probers(base.stored().rows_of_list_size());
   std::vector<double> visits(guessed.size());
   std::vector<size_t> last_visitor(guessed.size(), SIZE_MAX);
-  for (size_t query = 0; query < probes.size(); ++query) {
-    for (const uint32_t list : probes[query]) {
-      if (list < probers.size()) ++probers[list];
-      for (const uint32_t stripe : base.PartsOf(list))
-        visits[stripe] += std::exchange(last_visitor[stripe], query) != query ? 1 : 0;
+  size_t query = 0;
+  for (Ragged<uint32_t> probes = probes_from(0); probes.size() > 0; probes = probes_from(query)) {
+    for (size_t i = 0; i < probes.size(); ++i, ++query) {
+      for (const uint32_t list : probes[i]) {
+        if (list < probers.size()) ++probers[list];
+        for (const uint32_t stripe : base.PartsOf(list))
+          visits[stripe] += std::exchange(last_visitor[stripe], query) != query ? 1 : 0;
+      }
     }
   }
   std::vector<double> loads = base.RowsOfParts([&](uint32_t list) { return probers[list]; });

@@ -18,7 +18,9 @@ StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCou
 // Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it,
 // times any guess at their probes. A list is probed about as often as its own queries probe others.
 std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes = {});
-// That is corrected where the lists that a sample of the queries probe say more.
-std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries, const Ragged<uint32_t>& probes);
+// That is corrected where the lists that a sample of the queries probe say more. `probes_from` gives those
+// of some queries from a given one on, and none after the last.
+std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
+                                 const std::function<Ragged<uint32_t>(size_t)>& probes_from);
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/shared_by_key.h"
 #include "plan/spec.h"
 #include "table/file/vector_type.h"
 #include "table/opening/joined_tables.h"
@@ -32,16 +33,18 @@ void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
   const int first_key = AttributeSchema(base)->num_fields() - static_cast<int>(BaseKeyColumns(spec).size());
   for (int key = 0; key < spec.distinct_on_size(); ++key) SettleGroupKey(base, first_key + key);
   if (!spec.where().empty())
-    SettleConditionFolders(queries, base, table::ParsePairFilter(spec.where()), PairedKeys(spec));
+    SettleConditionFolders(queries, base, *table::ParsePairFilter(spec.where()), PairedKeys(spec));
 }
 
-std::optional<table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,
-                                             const Snapshot& base) {
-  if (spec.where().empty()) return std::nullopt;
-  table::ParsedPairFilter parsed = table::ParsePairFilter(spec.where());
-  const std::array types{TypesOf(queries, parsed.columns[table::Term::kQuery].size(), PairedKeys(spec)),
-                         TypesOf(base, parsed.columns[table::Term::kBase].size(), PairedKeys(spec))};
-  return table::PairFilter(std::move(parsed), types);
+std::shared_ptr<const table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,
+                                                     const Snapshot& base) {
+  if (spec.where().empty()) return nullptr;
+  const auto parsed = table::ParsePairFilter(spec.where());
+  const std::array types{TypesOf(queries, parsed->columns[table::Term::kQuery].size(), PairedKeys(spec)),
+                         TypesOf(base, parsed->columns[table::Term::kBase].size(), PairedKeys(spec))};
+  return SharedByKey<table::PairFilter>(
+      table::KeyOfBound(table::KeyOfBound(spec.where(), types[0]), types[1]),
+      [&] { return std::make_shared<table::PairFilter>(parsed, types); });
 }
 
 }  // namespace nearjoin

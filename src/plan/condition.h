@@ -1,7 +1,7 @@
 // A join's --where, and the types that its two tables give to that and to the keys.
 #pragma once
 
-#include <optional>
+#include <memory>
 
 #include "plan/job.pb.h"
 #include "table/filter/pair_filter.h"
@@ -14,7 +14,7 @@ namespace nearjoin {
 void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base);
 
 // Nothing without --where. Throws kUsage.
-std::optional<table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,
-                                             const Snapshot& base);
+std::shared_ptr<const table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,
+                                                     const Snapshot& base);
 
 }  // namespace nearjoin

@@ -25,7 +25,7 @@ std::vector<std::string> KeysOf(const JobSpec& spec) {
 
 std::vector<std::string> ConditionColumns(const JobSpec& spec, table::Term::Side side) {
   return spec.where().empty() ? std::vector<std::string>()
-                              : table::ParsePairFilter(spec.where()).columns[side];
+                              : table::ParsePairFilter(spec.where())->columns[side];
 }
 
 void ValidateKey(std::string_view option, const std::string& key) {
@@ -69,7 +69,7 @@ void ValidateJoin(const JobSpec& spec) {
     Refuse(std::ranges::count(spec.match_on(), key) > 0,
            std::format("no row can both match and differ on '{}'", key));
   }
-  if (!spec.where().empty()) table::ClausesOf(table::ParsePairFilter(spec.where()));
+  if (!spec.where().empty()) table::ClausesOf(*table::ParsePairFilter(spec.where()));
 
   Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
   Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),

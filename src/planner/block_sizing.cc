@@ -176,7 +176,8 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
 uint64_t LackingBytes(const MemoryBudget& budget, const Layout& layout) {
   if (RecordBytes(budget, layout) == 0) return 0;
   const uint64_t peak = PeakBytes(budget, layout, 1);
-  return peak - std::min(peak, kProcessBytes + budget.working_bytes + budget.holding_bytes);
+  return peak - std::min(peak, kProcessBytes + budget.shape.plan_bytes + budget.working_bytes +
+                                   budget.holding_bytes);
 }
 
 bool DeepenQueue(const MemoryBudget& budget, Layout& layout) {
@@ -186,8 +187,8 @@ bool DeepenQueue(const MemoryBudget& budget, Layout& layout) {
 }
 
 uint64_t PeakBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
-  return kProcessBytes + TableBytes(budget, layout, workers) + BlockBytes(budget, layout) +
-         RecordBytes(budget, layout);
+  return kProcessBytes + budget.shape.plan_bytes + TableBytes(budget, layout, workers) +
+         BlockBytes(budget, layout) + RecordBytes(budget, layout);
 }
 
 Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {

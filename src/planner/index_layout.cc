@@ -12,6 +12,7 @@
 #include "plan/steps.h"
 #include "planner/cached_runs.h"
 #include "planner/cost_model.h"
+#include "planner/plan_bytes.h"
 #include "planner/table_placing.h"
 #include "table/snapshot.h"
 
@@ -72,10 +73,12 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
   const uint64_t row_bytes = IndexRowBytes(plan.base());
   const uint64_t all = RowsToTake(plan) * row_bytes;
   uint64_t decoding = plan.base().decoding_bytes();
+  const uint64_t plan_bytes = BytesOfPlan(plan);
   TasksThatFit(
-      std::max({training, run, decoding + CopiesOfChunk(plan, /*on_scratch=*/true) * kSmallestChunkBytes}),
+      plan_bytes + std::max({training, run,
+                             decoding + CopiesOfChunk(plan, /*on_scratch=*/true) * kSmallestChunkBytes}),
       fleet);
-  const uint64_t usable = TasksThatFit(1, fleet);
+  const uint64_t usable = TasksThatFit(1, fleet) - plan_bytes;
   // A column's largest page may never be read, so it gets only so much room.
   const uint64_t page = std::min(plan.base().column_page_bytes(), (usable - decoding) / 2);
   decoding += page;

@@ -28,6 +28,7 @@ struct JobShape {
   double query_attribute_bytes = 8;  // For each row: the id and other columns.
   double base_attribute_bytes = 8;
   double base_id_bytes = 0;        // Of those, if it is known.
+  uint64_t plan_bytes = 0;         // See BytesOfPlan.
   uint64_t decoding_bytes = 0;     // For a read of each table at once, if their pages are huge.
   uint64_t column_page_bytes = 0;  // For a page of either table's ids or other columns, if it is huge.
   bool filters_large_query_pages = false;  // Each read then loads a page, however few rows it has.

@@ -10,7 +10,8 @@ namespace nearjoin {
 MemoryBudget::MemoryBudget(const JobShape& shape, const Fleet& fleet, const Tuning& tuning)
     : shape(shape), fleet(fleet), tuning(tuning) {
   // In a cluster, two stripes load at once.
-  const uint64_t fixed = kProcessBytes + shape.decoding_bytes * std::min(fleet.workers(), 2U);
+  const uint64_t fixed =
+      kProcessBytes + shape.plan_bytes + shape.decoding_bytes * std::min(fleet.workers(), 2U);
   const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
   // A huge result needs large blocks, or it would have too many parts.
   const bool has_huge_result = shape.queries * shape.neighbours() / kMaxBlocks > kMaxSpanCandidates;

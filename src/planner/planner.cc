@@ -20,6 +20,7 @@
 #include "planner/inheritance.h"
 #include "planner/memory_budget.h"
 #include "planner/method.h"
+#include "planner/plan_bytes.h"
 #include "planner/sameness.h"
 #include "planner/step_list.h"
 #include "table/filter/pair_clauses.h"
@@ -48,6 +49,14 @@ void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   throw Error(ErrorKind::kUsage,
               std::format("the job would have {} tasks or more, and the limit is {}", tasks, most),
               "leave out --block-rows and --passes, raise --memory, or split the queries");
+}
+
+// A term with arithmetic takes no more than a column of ranks.
+uint64_t RankedColumns(const JobSpec& spec) {
+  if (spec.where().empty()) return 0;
+  const auto parsed = table::ParsePairFilter(spec.where());
+  return std::max(table::ClausesOf(*parsed).of_rows.CountBaseTests(),
+                  parsed->CountComputed(table::Term::kBase));
 }
 
 JobShape WithCodes(JobShape shape, const Plan& plan, bool holds_codes) {
@@ -144,7 +153,6 @@ JobShape ShapeOf(const Plan& plan) {
     return table.filters_rows() && table.column_page_bytes() > 0;
   };
   const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
-  const std::string& where = plan.spec().where();
   // The rows that a narrower filter passes may all lie in a few of the index's chunks.
   const JobShape shape{
       .queries = RowsToRead(plan.queries()),
@@ -155,6 +163,7 @@ JobShape ShapeOf(const Plan& plan) {
       .query_attribute_bytes = attribute_bytes(plan.queries()),
       .base_attribute_bytes = attribute_bytes(plan.base()),
       .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),
+      .plan_bytes = BytesOfPlan(plan),
       .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
       .column_page_bytes = std::max(plan.queries().column_page_bytes(), plan.base().column_page_bytes()),
       .filters_large_query_pages = filters_large_pages(plan.queries()),
@@ -162,8 +171,7 @@ JobShape ShapeOf(const Plan& plan) {
       .carries_base_columns = !plan.spec().base().columns().empty(),
       .has_keys = !plan.spec().match_on().empty(),
       .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
-      .ranked_columns =
-          where.empty() ? 0 : table::ClausesOf(table::ParsePairFilter(where)).of_rows.CountBaseTests(),
+      .ranked_columns = RankedColumns(plan.spec()),
       .has_groups = !plan.spec().distinct_on().empty(),
       .excluded_pairs = plan.exclusions().rows(),
       .pair_id_bytes = attribute_bytes(plan.exclusions()),

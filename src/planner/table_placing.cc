@@ -48,6 +48,7 @@ constexpr uint32_t kMostStripesFilledTogether = 16;
 constexpr double kSlotBytesPerThread = 8 * kMiB;
 constexpr double kMaxSlotBytes = 32 * kMiB;
 
+constexpr uint64_t kCopiesOfSample = 3;  // As it was answered, in pieces, and gathered.
 constexpr double kBytesPerList = 96;
 constexpr double kBytesPerEmptyList = 32;   // In each stripe.
 constexpr uint64_t kMostListsPerMean = 32;  // In one stripe, if its lists are short.
@@ -277,6 +278,10 @@ struct Placer : MemoryBudget {
       const double share = static_cast<double>(shape.sampled_queries) / std::max<double>(shape.queries, 1);
       add(true, shape.sampled_queries, 1 + layout.range_rows() * share, shape.query_bytes());
     }
+    // One task holds the whole sample. No block needs the working memory meanwhile.
+    const uint64_t sample = (kCopiesOfSample + (layout.queries_on_scratch() ? 0 : 1)) *
+                            shape.sampled_queries * shape.dims * shape.value_bytes;
+    room.memory += sample - std::min(sample, working_bytes);
     if (layout.query_bundles() > 0)
       add(true, shape.queries, kRangesPerBundle * layout.range_rows(), shape.query_bytes());
     return room;

@@ -44,7 +44,7 @@ bool HasThreshold(const JobSpec& job) {
   if (std::isfinite(ThresholdOf(job))) return true;
   if (job.where().empty()) return false;
   const table::Outcome worse = MetricOf(job) == Metric::kL2 ? table::kGreater : table::kLess;
-  return std::ranges::any_of(ClausesOf(table::ParsePairFilter(job.where())).of_score,
+  return std::ranges::any_of(ClausesOf(*table::ParsePairFilter(job.where())).of_score,
                              [&](const table::PairComparison& term) { return !term.outcomes[worse]; });
 }
 

@@ -36,7 +36,7 @@ class PlainCondition {
 
  private:
   std::array<int, 2> first_columns_;  // By side.
-  std::optional<table::PairFilter> terms_;
+  std::shared_ptr<const table::PairFilter> terms_;
   std::optional<table::Filter> whole_;
 };
 

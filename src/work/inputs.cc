@@ -5,6 +5,7 @@
 #include <format>
 #include <utility>
 
+#include "base/reading_room.h"
 #include "index/freshness.h"
 #include "join/exclusions.h"
 #include "join/result.h"
@@ -17,6 +18,7 @@
 #include "table/opening/joined_tables.h"
 #include "table/opening/table_columns.h"
 #include "table/snapshot.h"
+#include "work/file_lists.h"
 
 namespace nearjoin {
 namespace {
@@ -133,6 +135,14 @@ void FindEarlierIndex(Inputs& inputs, const Plan& plan, Store& store, Pool& stor
 }
 
 void OpenInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
+  if (const uint64_t needed = BytesToPlan(inputs), room = ReadingRoom::ForPlanning().most_bytes();
+      needed > room) {
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("the job does not fit: it needs {} MiB for its lists of files, and has {} MiB for that",
+                    DivideUp(needed, kMiB), room / kMiB),
+        "raise --memory, or compact the tables into fewer files");
+  }
   OpenEach(plan, inputs, store_pool, [&](const Input& input) {
     Snapshot snapshot =
         table::OpenListed(store, input.table, store_pool, input.surveyed ? &*input.surveyed : nullptr);

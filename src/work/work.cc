@@ -346,8 +346,12 @@ Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
   Receipt receipt = ReceiptOf(probing);
   if (probing.has_rule() && findings.base_deal && plan_.fleet().workers() > 1) {
     const ivf::Router router(findings.lists(), MetricOf(plan_.spec()), probing.rule().spread_weight());
-    const ivf::FirstRound first = router.Probe(Rows{answers}.vectors(), probing.rule(), pool());
-    SetLoads(LoadsByProbes(*findings.base_deal, *findings.query_deal, first.lists), receipt);
+    const auto probes_from = [&, sample = Rows{answers}.vectors()](size_t query) {
+      if (query == sample.rows) return Ragged<uint32_t>();
+      return router.Probe(sample.Slice(query, sample.rows - query), probing.rule(), pool(), MostProbes(plan_))
+          .lists;
+    };
+    SetLoads(LoadsByProbes(*findings.base_deal, *findings.query_deal, probes_from), receipt);
   }
   return YieldOf(BytesProduct(probing.SerializeAsString()), std::move(receipt));
 }
@@ -448,8 +452,10 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
 Scored Work::Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const {
   std::atomic<uint64_t> from_store = 0;
   std::atomic<uint64_t> from_cache = 0;
+  std::optional<Pool> while_wanted;
+  Pool& threads = tile.is_wanted != nullptr ? while_wanted.emplace(pool(), *tile.is_wanted) : pool();
   Scored scored =
-      stripe.Score(plan_, kind, tile, pool(), [&](std::span<const StoredVector> vectors, char* out) {
+      stripe.Score(plan_, kind, tile, threads, [&](std::span<const StoredVector> vectors, char* out) {
         Counters counters;
         index_->Fetch(resources_.store, vectors, out, counters);
         from_store += counters.bytes_read();

@@ -11,6 +11,18 @@
 namespace nearjoin {
 namespace {
 
+TEST(Pool, GivesUpWorkThatIsNoLongerWanted) {
+  std::latch goes_on(1);
+  Pool whole(1);
+  std::atomic<bool> is_wanted = true;
+  size_t calls = 0;
+  const auto count = [&](size_t /*index*/) { is_wanted = ++calls < 3; };
+  EXPECT_ANY_THROW(Pool(whole, is_wanted).ParallelFor(100, count));
+  EXPECT_EQ(calls, 3);
+  whole.Post([&] { goes_on.count_down(); });
+  goes_on.wait();
+}
+
 TEST(Pool, NestedLoopsVisitEveryIndexOnce) {
   for (const size_t threads : {0, 1, 4}) {
     Pool pool(threads);

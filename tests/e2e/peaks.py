@@ -5,7 +5,6 @@ import sys
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from harness import peak_mib
 
 # The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
 PRINT_PEAK = """
@@ -42,14 +41,11 @@ def run_within(nearjoin, mebibytes, *command, code=0):
     return run
 
 
-def peaks_on_many_files(start_cluster, folder, files, mebibytes):
-    """Those of four workers, in ascending order, after a join with a base of one-row files."""
-    (folder / "base").mkdir()
+def join_of_many_files(folder, files, below=""):
+    """Returns the arguments of a join with a base of one-row files."""
+    (folder / "base" / below).mkdir(parents=True)
     np.save(folder / "queries.npy", noise(1, 8))
     content = (folder / "queries.npy").read_bytes()
     for number in range(files):
-        (folder / f"base/{number:040}.npy").write_bytes(content)
-    cluster = start_cluster(4, "--threads", 1, "--memory", f"{mebibytes}M")
-    tables = ["--queries", folder / "queries.npy", "--base", folder / "base", "--out", folder / "out"]
-    assert cluster.nearjoin.json("join", *tables, "--cluster", cluster.file)["base_rows"] == files
-    return sorted(peak_mib(worker["pid"]) for worker in cluster.workers)
+        (folder / "base" / below / f"{number:040}.npy").write_bytes(content)
+    return ["join", "--queries", folder / "queries.npy", "--base", folder / "base", "--out", folder / "out"]

@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from open_bugs import known_issue, setting_up
 from oracle import make_table
-from peaks import noise, peaks_on_many_files
+from peaks import join_of_many_files, noise, run_within
 
 
 @known_issue("a log that holds only such an entry looks like one that has lost the others")
@@ -73,8 +73,8 @@ def test_a_column_gets_its_type_beside_a_file_in_sparks_old_calendar(nearjoin, t
     assert typed.returncode == 0, typed.stderr
 
 
-@known_issue("no plan counts the lists of files, of which planning holds several")
-def test_planning_very_many_files_stays_within_memory(start_cluster, tmp_path, trigger):
+@known_issue("a table's files are counted only once all of them are listed")
+def test_listing_very_many_files_stays_within_memory(nearjoin, tmp_path, trigger):
     with setting_up():
-        peaks = peaks_on_many_files(start_cluster, tmp_path, 50_000 if trigger else 500, 150)
-    assert peaks[-1] <= 150
+        join = join_of_many_files(tmp_path, 20_000 if trigger else 20, below="/".join(["x" * 250] * 12))
+    run_within(nearjoin, 150, *join, "--threads", 1, code=None)

@@ -85,7 +85,8 @@ TEST(StripeLoads, FollowTheQueriesAndThenTheirProbes) {
   EXPECT_THAT(LoadsByCounts(base, queries), ElementsAre(1.5, 0.5));
   Ragged<uint32_t> probes;
   for (int query = 0; query < 10'000; ++query) probes.Append(std::vector<uint32_t>{0, 1});
-  EXPECT_THAT(LoadsByProbes(base, queries, probes), ElementsAre(FloatNear(1, 0.01), FloatNear(1, 0.01)));
+  const auto probes_from = [&](size_t query) { return query == 0 ? probes : Ragged<uint32_t>(); };
+  EXPECT_THAT(LoadsByProbes(base, queries, probes_from), ElementsAre(FloatNear(1, 0.01), FloatNear(1, 0.01)));
 }
 
 }  // namespace

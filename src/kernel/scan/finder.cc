@@ -15,6 +15,7 @@
 #include "kernel/prepare/query_points.h"
 #include "kernel/scan/query_memo.h"
 #include "kernel/scan/scanner.h"
+#include "kernel/search_slices.h"
 #include "kernel/sieve/sieve.h"
 #include "kernel/sieve/tightening.h"
 #include "kernel/staircase/staircase.h"
@@ -35,20 +36,6 @@ constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
 constexpr size_t kMostGroupedSliceQueries = 4096;
 constexpr std::array<size_t, 2> kTierRanks{1, 5};  // Those that begin another tier.
-
-Search SliceOf(const Search& search, size_t first, size_t count) {
-  Search slice = search;
-  slice.queries = search.queries.Slice(first, count);
-  slice.memo = nullptr;
-  if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
-  if (search.excluded) {
-    slice.excluded = [&search, first](uint32_t query, uint32_t row) {
-      return search.excluded(first + query, row);
-    };
-  }
-  slice.condition = search.condition.From(first);
-  return slice;
-}
 
 bool HasFloors(const Search& search) {
   return std::ranges::any_of(search.floors, [](double floor) { return std::isfinite(floor); });

@@ -83,27 +83,44 @@ TypePtr WiderForLookUp(const arrow::DataType& type) {
   return arrow::decimal128(decimal.precision(), decimal.scale());
 }
 
-// The operands of `part`, if it is only `column = value`.
-const std::vector<Operand>* EqualityIn(const Condition& part) {
-  if (part.kind == Condition::kAnd && part.parts.size() == 1) return EqualityIn(part.parts[0]);
-  const bool is_one = part.kind == Condition::kCompare && part.comparison == "equal" &&
-                      part.operands[0].kind == Operand::kColumn;
-  return is_one ? &part.operands : nullptr;
+// A long `id = 1 OR id = 2 OR ...` is looked up in a set, as IN is.
+bool IsLookedUp(const Condition& part, const Condition& series) {
+  return series.kind == Condition::kOr && series.parts.size() >= kFewestForSet &&
+         part.kind == Condition::kCompare && part.comparison == "equal" &&
+         part.operands[0].kind == Operand::kColumn;
 }
 
 }  // namespace
 
-Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types) : types_(types) {
+Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types, FilterRoom* room)
+    : types_(types) {
   Check(kKernelsLoaded);
   arrow::FieldVector fields;
   for (size_t i = 0; i < types.size(); ++i) {
     fields.push_back(arrow::field(parsed.columns[i], types[i] ? types[i] : arrow::null()));
   }
   schema_ = arrow::schema(std::move(fields));
-  auto bound = Translate(parsed.condition, /*is_negated=*/false).Bind(*schema_);
+  FilterRoom own_room;
+  if (room == nullptr) room = &own_room;
+  const Expression unbound = Translate(parsed.condition, /*is_negated=*/false, *room);
+  room->TakeFor(unbound);
+  auto bound = unbound.Bind(*schema_);
   if (!bound.ok())
     throw Error(ErrorKind::kUsage, "the filter cannot be evaluated: " + bound.status().message());
   expression_ = *std::move(bound);
+}
+
+uint64_t Filter::BytesFor(const Condition& condition) {
+  const auto bytes_for_item = [](const Operand& item) {
+    return 2 * sizeof item + (item.kind == Operand::kColumn ? kComparisonBytes : BytesToLookUp(item));
+  };
+  uint64_t bytes = 2 * sizeof condition + (condition.parts.empty() ? kComparisonBytes : 0);
+  for (const Condition& part : condition.parts)
+    bytes +=
+        IsLookedUp(part, condition) ? 4 * sizeof part + bytes_for_item(part.operands[1]) : BytesFor(part);
+  if (condition.kind != Condition::kIn) return bytes;
+  for (const Operand& item : condition.operands) bytes += bytes_for_item(item);
+  return bytes;
 }
 
 std::shared_ptr<arrow::BooleanArray> Filter::Evaluate(const arrow::ArrayVector& columns, int64_t rows) const {
@@ -125,15 +142,15 @@ bool Filter::MayPass(std::span<const ValueBounds> bounds) const {
 }
 
 // `is_negated` is true under an odd number of NOTs, where a row passes by making the condition false.
-Expression Filter::Translate(const Condition& condition, bool is_negated) {
+Expression Filter::Translate(const Condition& condition, bool is_negated, FilterRoom& room) {
   const std::vector<Operand>& operands = condition.operands;
   switch (condition.kind) {
     case Condition::kNot:
-      return compute::not_(Translate(condition.parts[0], !is_negated));
+      return compute::not_(Translate(condition.parts[0], !is_negated, room));
     case Condition::kCompare:
-      return TranslateComparison(operands[0], condition.comparison, operands[1], is_negated);
+      return TranslateComparison(operands[0], condition.comparison, operands[1], is_negated, room);
     case Condition::kIn:
-      return TranslateIn(operands, is_negated);
+      return TranslateIn(operands, is_negated, room);
     case Condition::kIsNull:
       if (IsUnknown(operands[0])) return compute::literal(!is_negated);
       if (IsNull(operands[0]) || operands[0].kind != Operand::kColumn)
@@ -142,45 +159,51 @@ Expression Filter::Translate(const Condition& condition, bool is_negated) {
     default:
       std::vector<Expression> parts;
       parts.reserve(condition.parts.size());
-      // A long `id = 1 OR id = 2 OR ...` is looked up in a set, as IN is.
       std::map<size_t, std::vector<Operand>> lists;
       for (const Condition& part : condition.parts) {
-        const bool is_long = condition.kind == Condition::kOr && condition.parts.size() >= kFewestForSet;
-        if (const auto* sides = is_long ? EqualityIn(part) : nullptr) {
-          lists.try_emplace(sides->front().column, 1, sides->front()).first->second.push_back(sides->back());
+        if (IsLookedUp(part, condition)) {
+          const Operand& column = part.operands[0];
+          lists.try_emplace(column.column, 1, column).first->second.push_back(part.operands[1]);
         } else {
-          parts.push_back(Translate(part, is_negated));
+          parts.push_back(Translate(part, is_negated, room));
         }
       }
-      for (const auto& [column, list] : lists) parts.push_back(TranslateIn(list, is_negated));
+      for (const auto& [column, list] : lists) parts.push_back(TranslateIn(list, is_negated, room));
       return Combine(condition.kind == Condition::kAnd ? "and_kleene" : "or_kleene", parts);
   }
 }
 
 // The literals of the column's own type are looked up in a set, and the other items compared one by one.
-Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_negated) {
+Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_negated, FilterRoom& room) {
   const Operand& subject = operands[0];
+  if (IsUnknown(subject)) return compute::literal(!is_negated);
   const TypePtr type = TypeOf(subject);
   const bool takes_set = type && !IsNull(subject);
   arrow::ScalarVector zeros;
   if (takes_set && arrow::is_floating(type->id()))
     zeros = {LiteralAs({Operand::kNumber, "0"}, type), LiteralAs({Operand::kNumber, "-0.0"}, type)};
-  arrow::ScalarVector values;
+  std::unique_ptr<arrow::ArrayBuilder> set;
+  uint64_t set_bytes = 0;
+  bool has_null = false;
   std::vector<Expression> parts;
   for (const Operand& item : std::span(operands).subspan(1)) {
+    // A null is null beside any value, so one of those serves for all.
+    if (IsNull(subject) && item.kind != Operand::kColumn && std::exchange(has_null, true)) continue;
     const bool is_value = takes_set && item.kind != Operand::kColumn && item.kind != Operand::kNull;
     const auto equal = is_value ? ValuesEqualTo(item, type) : arrow::ScalarVector();
     // A set tells 0.0 from -0.0.
     if (!equal.empty() &&
         !std::ranges::any_of(zeros, [&](const auto& zero) { return equal[0]->Equals(*zero); })) {
-      values.insert(values.end(), equal.begin(), equal.end());
+      if (!set) set = Unwrap(arrow::MakeBuilder(type));
+      Check(set->AppendScalars(equal));
+      set_bytes += equal.size() * BytesToLookUp(item);
     } else {
-      parts.push_back(TranslateComparison(subject, "equal", item, is_negated));
+      parts.push_back(TranslateComparison(subject, "equal", item, is_negated, room));
     }
   }
-  if (!values.empty()) {
-    const auto set = Unwrap(arrow::MakeBuilder(type));
-    Check(set->AppendScalars(values));
+  if (set) {
+    room.Take(set_bytes);
+    largest_set_bytes_ = std::max(largest_set_bytes_, set_bytes);
     Expression column = compute::field_ref(subject.text);
     arrow::Datum items = Unwrap(set->Finish());
     if (const TypePtr wider = WiderForLookUp(*type)) {
@@ -197,12 +220,16 @@ Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_neg
 }
 
 Expression Filter::TranslateComparison(const Operand& left, const std::string& comparison,
-                                       const Operand& right, bool is_negated) {
-  if (IsUnknown(left) || IsUnknown(right)) return compute::literal(!is_negated);
-  if (IsNull(left) || IsNull(right)) return Null();
+                                       const Operand& right, bool is_negated, FilterRoom& room) {
+  const auto counted = [&](Expression expression) {
+    room.TakeFor(expression);
+    return expression;
+  };
+  if (IsUnknown(left) || IsUnknown(right)) return counted(compute::literal(!is_negated));
+  if (IsNull(left) || IsNull(right)) return counted(Null());
   // NaN is unequal to everything, and fails every other comparison.
   may_pass_nan_ |= is_negated != (comparison == "not_equal");
-  return Compare({left, TypeOf(left)}, comparison, {right, TypeOf(right)});
+  return counted(Compare({left, TypeOf(left)}, comparison, {right, TypeOf(right)}));
 }
 
 TypePtr Filter::TypeOf(const Operand& operand) const {
@@ -215,6 +242,11 @@ bool Filter::IsUnknown(const Operand& operand) const {
 
 bool Filter::IsNull(const Operand& operand) const {
   return operand.kind == Operand::kNull || (TypeOf(operand) && TypeOf(operand)->id() == arrow::Type::NA);
+}
+
+std::string KeyOfBound(std::string text, const std::vector<TypePtr>& types) {
+  for (const TypePtr& type : types) text += '\0' + type->ToString() + type->fingerprint();
+  return text;
 }
 
 }  // namespace nearjoin::table

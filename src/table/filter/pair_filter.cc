@@ -112,26 +112,47 @@ class Calculation {
   Expression value_;
 };
 
+uint64_t BytesForClause(const PairClause& clause) {
+  if (clause.kind == PairClause::kOfBoth) return kComparisonBytes;
+  // The clause and its part each copy the condition.
+  if (clause.parts.empty()) return Filter::BytesFor(clause.condition) * 5 / 4;
+  uint64_t bytes = 2 * sizeof clause;
+  for (const PairClause& part : clause.parts) bytes += BytesForClause(part);
+  return bytes;
+}
+
 }  // namespace
 
-PairFilter::PairFilter(ParsedPairFilter parsed, const std::array<std::vector<TypePtr>, 2>& column_types)
+PairFilter::PairFilter(std::shared_ptr<const ParsedPairFilter> parsed,
+                       const std::array<std::vector<TypePtr>, 2>& column_types)
     : parsed_(std::move(parsed)) {
-  for (const Term& term : parsed_.terms) {
-    const std::string& spelling = parsed_.filter.columns[types_.size()];
+  arrow::FieldVector fields;
+  FilterRoom room;
+  for (const Term& term : parsed_->terms) {
+    const std::string& spelling = parsed_->filter.columns[types_.size()];
     Calculation calculation(spelling, term.side == Term::kScore
                                           ? arrow::float64()
                                           : HeldType(column_types[term.side][term.column]));
     for (const Arithmetic& step : term.steps) calculation.Apply(step);
     arithmetic_.push_back(calculation.value());
     types_.push_back(calculation.value().type()->GetSharedPtr());
-    fields_.push_back(arrow::field(spelling, types_.back()));
+    fields.push_back(arrow::field(spelling, types_.back()));
+    room.TakeFor(arithmetic_.back());
   }
+  schema_ = arrow::schema(std::move(fields));
+}
+
+uint64_t PairFilter::BytesFor(const ParsedPairFilter& parsed) {
+  const PairClauses clauses = ClausesOf(parsed);
+  uint64_t steps = 0;
+  for (const Term& term : parsed.terms) steps += 1 + term.steps.size();
+  return BytesForClause(clauses.of_rows) + (clauses.of_score.size() + steps) * kComparisonBytes / 3;
 }
 
 PairFilter::Values PairFilter::ValuesOf(Term::Side side, const arrow::RecordBatch& columns) const {
   Values values{arrow::ArrayVector(types_.size()), columns.num_rows()};
   for (size_t i = 0; i < types_.size(); ++i) {
-    const Term& term = parsed_.terms[i];
+    const Term& term = parsed_->terms[i];
     if (term.side != side) continue;
     if (types_[i]->id() == arrow::Type::NA || values.rows == 0) {
       values.of_terms[i] = Unwrap(arrow::MakeArrayOfNull(types_[i], values.rows));
@@ -141,23 +162,37 @@ PairFilter::Values PairFilter::ValuesOf(Term::Side side, const arrow::RecordBatc
         arithmetic_[i], compute::ExecBatch({columns.column(static_cast<int>(term.column))}, values.rows));
     if (result.status().IsInvalid()) {
       throw Error(
-          ErrorKind::kInput, std::format("--where overflows 64 bits in {}", fields_[i]->name()),
+          ErrorKind::kInput, std::format("--where overflows 64 bits in {}", schema_->field(i)->name()),
           "move the arithmetic to the other side of the comparison, or leave those rows out with a filter");
     }
     values.of_terms[i] = Unwrap(result).make_array();
   }
+  values.batch.length = values.rows;
+  for (size_t i = 0; i < types_.size(); ++i)
+    values.batch.values.push_back(values.of_terms[i] ? arrow::Datum(values.of_terms[i])
+                                                     : arrow::MakeNullScalar(types_[i]));
   return values;
 }
 
-Filter PairFilter::Part(const Condition& condition, Term::Side side) const {
-  std::vector<TypePtr> types = types_;
-  for (size_t i = 0; i < types.size(); ++i) {
-    if (parsed_.terms[i].side != side) types[i] = nullptr;
+PairFilter::Part PairFilter::PartOf(const Condition& condition, FilterRoom& room) const {
+  const ParsedFilter part = FilterOf(condition);
+  std::vector<int> terms;
+  std::vector<TypePtr> types;
+  for (const std::string& spelling : part.columns) {
+    terms.push_back(schema_->GetFieldIndex(spelling));
+    types.push_back(types_[terms.back()]);
   }
-  return {{condition, parsed_.filter.columns}, types};
+  return {Filter(part, types, &room), std::move(terms)};
 }
 
-std::optional<std::pair<Expression, Expression>> PairFilter::Align(const PairComparison& comparison) const {
+std::shared_ptr<arrow::BooleanArray> PairFilter::Part::Evaluate(const Values& values) const {
+  arrow::ArrayVector columns(terms.size());
+  std::ranges::transform(terms, columns.begin(), [&](int term) { return values.of_terms[term]; });
+  return filter.Evaluate(columns, values.rows);
+}
+
+std::optional<std::pair<Expression, Expression>> PairFilter::Align(const PairComparison& comparison,
+                                                                   FilterRoom& room) const {
   const auto type_of = [&](const Operand& operand) {
     return operand.kind == Operand::kColumn ? types_[operand.column] : nullptr;
   };
@@ -165,19 +200,16 @@ std::optional<std::pair<Expression, Expression>> PairFilter::Align(const PairCom
   for (const TypePtr& type : {type_of(subject), type_of(other)}) {
     if (type ? type->id() == arrow::Type::NA : other.kind == Operand::kNull) return std::nullopt;
   }
-  const Expression both = Unwrap(
-      Compare({subject, type_of(subject)}, "equal", {other, type_of(other)}).Bind(arrow::Schema(fields_)));
+  const Expression both =
+      Unwrap(Compare({subject, type_of(subject)}, "equal", {other, type_of(other)}).Bind(*schema_));
+  room.TakeFor(both);
   return std::pair(both.call()->arguments[0], both.call()->arguments[1]);
 }
 
-std::shared_ptr<arrow::Array> PairFilter::Evaluate(const Expression& aligned, const Values& values) const {
-  if (values.rows == 0) return Unwrap(arrow::MakeEmptyArray(aligned.type()->GetSharedPtr()));
-  compute::ExecBatch batch({}, values.rows);
-  for (size_t i = 0; i < types_.size(); ++i)
-    batch.values.push_back(values.of_terms[i] ? arrow::Datum(values.of_terms[i])
-                                              : arrow::MakeNullScalar(types_[i]));
+std::shared_ptr<arrow::Array> PairFilter::Values::Of(const Expression& aligned) const {
+  if (rows == 0) return Unwrap(arrow::MakeEmptyArray(aligned.type()->GetSharedPtr()));
   const arrow::Datum result = Unwrap(compute::ExecuteScalarExpression(aligned, batch));
-  return result.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*result.scalar(), values.rows))
+  return result.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*result.scalar(), rows))
                             : result.make_array();
 }
 

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <format>
 #include <optional>
+#include <unordered_map>
 
 #include "base/error.h"
+#include "base/shared_by_key.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
@@ -38,11 +40,23 @@ Condition Comparison(Operand left, const char* comparison, Operand right) {
       .kind = Condition::kCompare, .operands = {std::move(left), std::move(right)}, .comparison = comparison};
 }
 
-// Adds the name if it is new.
-size_t PlaceIn(std::vector<std::string>& names, const std::string& name) {
-  const size_t place = std::ranges::find(names, name) - names.begin();
-  if (place == names.size()) names.push_back(name);
-  return place;
+struct Names {
+  // Adds the name if it is new.
+  size_t PlaceOf(const std::string& name) {
+    const auto [known, is_new] = places.try_emplace(name, all.size());
+    if (is_new) all.push_back(name);
+    return known->second;
+  }
+
+  std::vector<std::string> all;
+  std::unordered_map<std::string, size_t> places;
+};
+
+void NumberColumns(Condition& condition, Names& columns) {
+  for (Condition& part : condition.parts) NumberColumns(part, columns);
+  for (Operand& operand : condition.operands) {
+    if (operand.kind == Operand::kColumn) operand.column = columns.PlaceOf(operand.text);
+  }
 }
 
 // A recursive descent. Each method starts at a token, and leaves the text at the next one.
@@ -53,7 +67,9 @@ class Parser {
   ParsedPairFilter Parse() {
     Condition condition = Disjunction();
     if (!rest_.empty()) Refuse("AND, OR, a comparison or the end");
-    return {{std::move(condition), std::move(columns_)}, std::move(terms_), std::move(columns_of_side_)};
+    return {{std::move(condition), std::move(columns_.all)},
+            std::move(terms_),
+            {std::move(columns_of_side_[0].all), std::move(columns_of_side_[1].all)}};
   }
 
  private:
@@ -65,7 +81,7 @@ class Parser {
     do {
       series.parts.push_back((this->*part)());
     } while (TakeWord(keyword));
-    return series;
+    return series.parts.size() == 1 ? std::move(series.parts[0]) : std::move(series);
   }
 
   Condition Factor() {
@@ -134,7 +150,7 @@ class Parser {
                   std::format("--where does not say which table has the column {}", Quote(name)),
                   "write query.NAME, base.NAME or score, and text in single quotes");
     }
-    return {Operand::kColumn, name, PlaceIn(columns_, name)};
+    return {Operand::kColumn, name, columns_.PlaceOf(name)};
   }
 
   // The score, or a table's column with any arithmetic. A constant that is added or multiplied may come
@@ -162,7 +178,7 @@ class Parser {
     }
     const std::string spelling(
         absl::StripTrailingAsciiWhitespace(start.substr(0, start.size() - rest_.size())));
-    const size_t place = PlaceIn(columns_, spelling);
+    const size_t place = columns_.PlaceOf(spelling);
     if (place == terms_.size()) terms_.push_back(std::move(term));
     return Operand{Operand::kColumn, spelling, place};
   }
@@ -179,7 +195,7 @@ class Parser {
     }
     if (name.empty()) Refuse("a column's name");
     term.side = is_of_query ? Term::kQuery : Term::kBase;
-    term.column = PlaceIn(columns_of_side_[term.side], name);
+    term.column = columns_of_side_[term.side].PlaceOf(name);
     return true;
   }
 
@@ -274,9 +290,9 @@ class Parser {
 
   std::string_view rest_;
   const bool is_of_pairs_;
-  std::vector<std::string> columns_;
+  Names columns_;
   std::vector<Term> terms_;
-  std::array<std::vector<std::string>, 2> columns_of_side_;
+  std::array<Names, 2> columns_of_side_;
   int nesting_ = 0;
 };
 
@@ -286,8 +302,24 @@ ParsedFilter ParseFilter(const std::string& text) {
   return Parser(text, /*is_of_pairs=*/false).Parse().filter;
 }
 
-ParsedPairFilter ParsePairFilter(const std::string& text) {
-  return Parser(text, /*is_of_pairs=*/true).Parse();
+std::shared_ptr<const ParsedFilter> SharedFilter(const std::string& text) {
+  return SharedByKey<ParsedFilter>(text, [&] { return std::make_shared<ParsedFilter>(ParseFilter(text)); });
+}
+
+std::shared_ptr<const ParsedPairFilter> ParsePairFilter(const std::string& text) {
+  return SharedByKey<ParsedPairFilter>(
+      text, [&] { return std::make_shared<ParsedPairFilter>(Parser(text, /*is_of_pairs=*/true).Parse()); });
+}
+
+ParsedFilter FilterOf(Condition part) {
+  Names columns;
+  NumberColumns(part, columns);
+  return {std::move(part), std::move(columns.all)};
+}
+
+size_t ParsedPairFilter::CountComputed(Term::Side side) const {
+  return std::ranges::count_if(terms,
+                               [&](const Term& term) { return term.side == side && !term.steps.empty(); });
 }
 
 }  // namespace nearjoin::table

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -47,13 +48,21 @@ struct Term {
 
 // A condition on a query, a base row and their score.
 struct ParsedPairFilter {
+  // How many of the side's terms have arithmetic.
+  size_t CountComputed(Term::Side side) const;
+
   ParsedFilter filter;  // Its columns are the terms' spellings.
   std::vector<Term> terms;
   std::array<std::vector<std::string>, 2> columns;  // Of the queries and of the base, each once.
 };
 
-// Both throw kUsage, saying where the text goes wrong.
+// These throw kUsage, saying where the text goes wrong.
 ParsedFilter ParseFilter(const std::string& text);
-ParsedPairFilter ParsePairFilter(const std::string& text);
+// All who hold the result for one text share it.
+std::shared_ptr<const ParsedFilter> SharedFilter(const std::string& text);
+std::shared_ptr<const ParsedPairFilter> ParsePairFilter(const std::string& text);
+
+// A part of a filter as one of its own, with only the columns that it names.
+ParsedFilter FilterOf(Condition part);
 
 }  // namespace nearjoin::table

@@ -70,7 +70,7 @@ class SnapshotOpener {
       if (std::ranges::count(columns_.attributes, column->name()) > 0)
         snapshot_.add_partition_columns(column->name());
     }
-    if (!IsDeclared()) spellings_ = Spellings(spec_, columns_, filter_.columns);
+    if (!IsDeclared()) spellings_ = Spellings(spec_, columns_, filter_columns_);
     wanted_bytes_ = WantedBytes();
     spacing_bytes_ = std::max(kLeastSpacingBytes, wanted_bytes_ / kMostCuts);
     // Matches and lengths are counted by reading each file, which many workers must share.
@@ -208,8 +208,9 @@ class SnapshotOpener {
   // Where rows have ids of their own, positions only serve to order them, so files that the filter rules out
   // need never be opened.
   void FilterByPartition() {
-    filter_ = ParseFilter(spec_.where());
-    PartitionVerdict verdict = FilterPartitions(filter_, listing_, spec_.url());
+    const auto filter = SharedFilter(spec_.where());
+    filter_columns_ = filter->columns;
+    PartitionVerdict verdict = FilterPartitions(*filter, listing_, spec_.url());
     std::vector<ListedFile> files;
     may_pass_.clear();
     for (size_t i = 0; i < listing_.files.size(); ++i) {
@@ -221,7 +222,7 @@ class SnapshotOpener {
     if (verdict.is_final) return;
 
     declared_for_filter_ = std::move(verdict.columns);
-    for (const std::string& name : filter_.columns) {
+    for (const std::string& name : filter_columns_) {
       const FieldPtr column = columns_.Declared(name);
       if (!column || arrow::Schema(declared_for_filter_).GetFieldByName(column->name())) continue;
       const auto is_in_path = [&](const ListedFile& file) {
@@ -238,7 +239,7 @@ class SnapshotOpener {
   void DeclareColumns(const Declaration& declared) {
     std::vector<std::string> names = columns_.attributes;
     if (!columns_.vector.empty()) names.push_back(columns_.vector);
-    names.insert(names.end(), filter_.columns.begin(), filter_.columns.end());
+    names.insert(names.end(), filter_columns_.begin(), filter_columns_.end());
     arrow::FieldVector read;
     for (const std::string& name : names) {
       const FieldPtr column = columns_.Declared(name);
@@ -306,7 +307,7 @@ class SnapshotOpener {
     for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
     if (snapshot_.filters_rows()) {
       for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
-      for (const std::string& name : filter_.columns) facts.add_has_filter_column(opened.Find(name) >= 0);
+      for (const std::string& name : filter_columns_) facts.add_has_filter_column(opened.Find(name) >= 0);
       for (const RowRange& part : FileFilter(snapshot_, opened).PartsRuledOut())
         *facts.add_ruled_out() = part;
       facts.set_is_wanted(facts.ruled_out().empty() || facts.ruled_out(0).count() < file.rows());
@@ -377,7 +378,7 @@ class SnapshotOpener {
       if (column < 0) attribute_bytes += rows * (sizeof(int64_t) + 1);
       if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
     }
-    for (const std::string& name : filter_.columns) {
+    for (const std::string& name : filter_columns_) {
       if (const int column = snapshot_.filters_rows() ? opened.Find(name) : -1; column >= 0)
         request.filter_columns.push_back(column);
     }
@@ -397,15 +398,15 @@ class SnapshotOpener {
 
   // A column that only some files lack is null there. One that all lack is misspelt.
   void RequireFilterColumns() const {
-    for (size_t i = 0; i < filter_.columns.size() && !columns_.vector.empty(); ++i) {
+    for (size_t i = 0; i < filter_columns_.size() && !columns_.vector.empty(); ++i) {
       const auto has_it = [&](const FileFacts& facts) {
         return !facts.has_filter_column().empty() && facts.has_filter_column(i);
       };
-      if (columns_.Declared(filter_.columns[i]) || (!IsDeclared() && std::ranges::any_of(facts_, has_it)) ||
-          columns_.FindInOtherFiles(store_, filter_.columns[i]))
+      if (columns_.Declared(filter_columns_[i]) || (!IsDeclared() && std::ranges::any_of(facts_, has_it)) ||
+          columns_.FindInOtherFiles(store_, filter_columns_[i]))
         continue;
       try {
-        RefuseMissingColumn(*columns_.schema, filter_.columns[i], spec_.url());
+        RefuseMissingColumn(*columns_.schema, filter_columns_[i], spec_.url());
       } catch (const Error& error) {
         throw Error(error.kind(), std::format("{}, which the filter names", error.what()),
                     error.hint() + "; text goes in single quotes");
@@ -539,7 +540,7 @@ class SnapshotOpener {
   Listing listing_;
   TableColumns columns_;
   bool has_files_;
-  ParsedFilter filter_;
+  std::vector<std::string> filter_columns_;
   Spellings spellings_;
   arrow::FieldVector declared_for_filter_;
   uint64_t wanted_bytes_ = 0;  // Of the whole table.

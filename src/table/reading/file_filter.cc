@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/reading_room.h"
+#include "base/shared_by_key.h"
 #include "table/file/file_errors.h"
 #include "table/listing/partitions.h"
 #include "table/snapshot.h"
@@ -47,19 +48,21 @@ arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& de
   return columns;
 }
 
-std::vector<TypePtr> TypesOf(const arrow::FieldVector& columns) {
+std::shared_ptr<const Filter> Bind(const std::string& text, const ParsedFilter& parsed,
+                                   const arrow::FieldVector& columns) {
   std::vector<TypePtr> types;
   for (const auto& column : columns) types.push_back(column->type());
-  return types;
+  return SharedByKey<Filter>(KeyOfBound(text, types),
+                             [&] { return std::make_shared<Filter>(parsed, types); });
 }
 
 }  // namespace
 
 FileFilter::FileFilter(const Snapshot& snapshot, const TableFile& file)
-    : FileFilter(ParseFilter(snapshot.spec().where()), *SchemaFromBytes(snapshot.filter_schema()), file) {}
-
-FileFilter::FileFilter(const ParsedFilter& parsed, const arrow::Schema& declared, const TableFile& file)
-    : file_(file), columns_(ColumnsOf(parsed, declared, file)), filter_(parsed, TypesOf(columns_)) {}
+    : file_(file),
+      parsed_(SharedFilter(snapshot.spec().where())),
+      columns_(ColumnsOf(*parsed_, *SchemaFromBytes(snapshot.filter_schema()), file)),
+      filter_(Bind(snapshot.spec().where(), *parsed_, columns_)) {}
 
 std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64_t count) const {
   const uint64_t step = file_.file().filter_step_rows() > 0 ? file_.file().filter_step_rows() : count;
@@ -71,7 +74,7 @@ std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64
     try {
       arrow::ArrayVector values;
       for (const auto& column : columns_) values.push_back(ValuesToTest(file_, *column, first + done, rows));
-      verdicts.push_back(filter_.Evaluate(values, rows));
+      verdicts.push_back(filter_->Evaluate(values, rows));
       done += rows;
     } catch (const NoRoom&) {
       // There may be room for only one column's page at a time.
@@ -112,6 +115,7 @@ std::vector<RowRange> FileFilter::PartsRuledOut() const {
     for (const ValueBounds& group : of_groups[i]) group_rows.push_back(group.rows);
   }
 
+  const CountedBytes counted(filter_->bytes_to_try_bounds());
   std::vector<RowRange> parts;
   std::vector<ValueBounds> bounds = whole;
   uint64_t stored_end = 0;
@@ -121,7 +125,7 @@ std::vector<RowRange> FileFilter::PartsRuledOut() const {
     for (size_t i = 0; i < bounds.size(); ++i) {
       if (!of_groups[i].empty()) bounds[i] = of_groups[i][group];
     }
-    if (!filter_.MayPass(bounds)) AppendRange(parts, first, file_.LiveRowsBefore(stored_end) - first);
+    if (!filter_->MayPass(bounds)) AppendRange(parts, first, file_.LiveRowsBefore(stored_end) - first);
   }
   return parts;
 }

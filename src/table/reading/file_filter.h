@@ -25,11 +25,10 @@ class FileFilter {
   std::vector<RowRange> PartsRuledOut() const;
 
  private:
-  FileFilter(const ParsedFilter& parsed, const arrow::Schema& declared, const TableFile& file);
-
   const TableFile& file_;
+  std::shared_ptr<const ParsedFilter> parsed_;
   arrow::FieldVector columns_;
-  Filter filter_;
+  std::shared_ptr<const Filter> filter_;  // Files whose columns have the same types share it.
 };
 
 }  // namespace nearjoin::table

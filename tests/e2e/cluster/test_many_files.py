@@ -1,15 +1,16 @@
 """A cluster accepts a job with many files on their listing, and its workers open them."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from harness import CANCELLED, INPUT, USAGE
+from harness import CANCELLED, INPUT, USAGE, peak_mib
 from oracle import brute_force, make_table, read_rows
-from peaks import peaks_on_many_files
+from peaks import join_of_many_files, run_within
 
 K, FILES, FILE_ROWS = 3, 80, 25
 ROWS = FILES * FILE_ROWS
@@ -136,5 +137,18 @@ def test_a_queued_job_keeps_its_listing_through_a_restart(
 
 
 def test_workers_open_very_many_files_within_their_memory(start_cluster, tmp_path):
-    """Those that also plan the job take more, which is a known issue."""
-    assert peaks_on_many_files(start_cluster, tmp_path, 50_000, 150)[0] <= 150
+    join = join_of_many_files(tmp_path, 50_000)
+    cluster = start_cluster(1, "--threads", 1, "--memory", "150M")
+    error = cluster.nearjoin.run(*join, "--cluster", cluster.file, code=USAGE).stderr
+    needed = int(re.search(r"does not fit: it needs (\d+) MiB.* have 150 MiB", error)[1])
+    assert needed <= 280
+    cluster = start_cluster(4, "--threads", 1, "--memory", f"{needed}M")
+    assert cluster.nearjoin.json(*join, "--cluster", cluster.file)["base_rows"] == 50_000
+    assert max(peak_mib(worker["pid"]) for worker in cluster.workers) <= needed
+
+
+def test_one_process_opens_very_many_files_within_its_memory(nearjoin, tmp_path):
+    join = [*join_of_many_files(tmp_path, 40_000), "--threads", 2]
+    error = run_within(nearjoin, 130, *join, code=USAGE).stderr
+    assert re.search(r"it needs \d+ MiB for its lists of files, and has \d+ MiB", error)
+    run_within(nearjoin, 230, *join)

@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+from harness import peak_mib
 from oracle import make_table, read_table, write_inputs
 from peaks import noise, run_within
 
@@ -30,6 +31,40 @@ def test_a_search_for_all_copies_with_the_largest_k(nearjoin, tmp_path):
 def test_a_calibration_whose_queries_probe_most_of_many_lists(nearjoin, tmp_path):
     join = approx_join(tmp_path, noise(2048, 48, seed=1), noise(250_000, 48, seed=2))
     run_within(nearjoin, 256, *join, "--lists", 16_384, "--recall", 0.999)
+
+
+def test_a_calibration_with_long_vectors(nearjoin, tmp_path):
+    queries, base = np.split(noise(2400, 6, seed=1) @ noise(6, 8192).astype(np.float64), [2100])
+    np.save(tmp_path / "queries.npy", queries)
+    np.save(tmp_path / "base.npy", base)
+    tables = ["--queries", tmp_path / "queries.npy", "--base", tmp_path / "base.npy"]
+    run_within(
+        nearjoin, 400, "join", *tables, "--out", tmp_path / "out", "--approx", "--lists", 10, "--threads", 2
+    )
+    assert read_table(tmp_path / "out").num_rows == 2100 * 20
+
+
+def test_many_queries_that_meet_all_of_a_large_key(nearjoin, tmp_path):
+    queries, base = noise(80_000, 4, seed=1), noise(150_000, 4)
+    is_late = queries[:, 0] > 0.7
+    tables = (
+        make_table(queries, shop=np.ones(len(queries), int), hour=30 * is_late),
+        make_table(base, shop=np.ones(len(base), int), hour=np.arange(len(base)) % 24),
+    )
+    join = [*write_inputs(tmp_path, *tables, row_group_size=50_000), "--approx", "--lists", 8000, "-k", 1]
+    rules = ["--match-on", "shop", "--where", "base.hour >= query.hour", "--metric", "l2"]
+    run_within(nearjoin, 250, *join, *rules, "--threads", 2)
+    assert np.array_equal(np.sort(read_table(tmp_path / "out")["query_id"]), np.flatnonzero(~is_late))
+
+
+def test_workers_weigh_their_stripes_by_very_many_probes(nearjoin, start_cluster, tmp_path):
+    join = write_inputs(
+        tmp_path, make_table(noise(1000, 4, seed=1)), make_table(noise(100_000, 4)), row_group_size=50_000
+    )
+    cluster = start_cluster(2, "--threads", 1, "--memory", "150M")
+    probes = ["--approx", "--lists", 16_000, "--nprobe", 15_000, "--stripe-by", "lists"]
+    assert nearjoin.json(*join, *probes, "-k", 1, "--cluster", cluster.file)["result_rows"] == 1000
+    assert max(peak_mib(worker["pid"]) for worker in cluster.workers) <= 150
 
 
 def test_zero_queries_under_dot_do_not_probe_every_list(nearjoin, tmp_path):
