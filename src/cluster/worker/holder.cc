@@ -195,9 +195,11 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
   return scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
     scope_.Try(
         Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
-        [work = context_.work, kind = step.kind(), tile, wanted, is_own]() -> std::optional<Outcome> {
-          const std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
+        [work = context_.work, kind = step.kind(), tile, wanted, is_own,
+         life = scope_.life()]() -> std::optional<Outcome> {
+          std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
           if (!input) return std::nullopt;
+          input->is_wanted = life.get();
           Scored scored = work->Score(*tile.stripe, kind, *input);
           Outcome outcome{.fetched = std::move(scored.fetched)};
           outcome.result.set_visit(tile.ticket.visit);

@@ -14,6 +14,7 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kMaxEarlyMessages = 1000;
+constexpr double kLeavingSeconds = 2;
 
 class Worker : public Node {
  public:
@@ -93,8 +94,11 @@ class Worker : public Node {
     heartbeat_seconds_ = orders.heartbeat_seconds();
 
     if (run_ && run_->run_id() != orders.run_id()) {
-      left_run_id_ = run_->run_id();
-      left_work_ = run_->work();
+      if (run_->has_begun()) {
+        left_run_id_ = run_->run_id();
+        left_work_ = run_->work();
+        left_at_ = runtime_.Now();
+      }
       kept_ = run_->Kept();
       run_.reset();
       ReportSoon();
@@ -104,10 +108,17 @@ class Worker : public Node {
     if (!run_) {
       spdlog::info("working on job {}", orders.job_id());
       run_.emplace(runtime_, orders, std::exchange(kept_, {}),
-                   WorkerJob::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); }});
+                   WorkerJob::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); },
+                                    [this] { return IsLeaving(); }});
     }
     run_->Follow(std::move(orders));
     ReplayEarlyMessages();
+  }
+
+  // A store that hangs for one job must not hold up the next.
+  bool IsLeaving() {
+    return !left_work_.expired() &&
+           (runtime_.Cpu().busy_threads > 0 || runtime_.Now() < left_at_ + kLeavingSeconds);
   }
 
   void Report(const Address& coordinator) {
@@ -164,6 +175,7 @@ class Worker : public Node {
   std::function<void()> on_drained_;
   std::string left_run_id_;
   std::weak_ptr<const Work> left_work_;
+  double left_at_ = 0;
   Scope scope_;
 };
 

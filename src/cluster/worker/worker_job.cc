@@ -6,6 +6,7 @@
 #include <format>
 #include <utility>
 
+#include "base/free_memory.h"
 #include "cluster/worker/loading/borrowing.h"
 #include "job/ledger.h"
 #include "plan/folders.h"
@@ -85,8 +86,13 @@ Detached WorkerJob::Begin(Batch packed_plan) {
         std::piecewise_construct, std::tie(store), std::forward_as_tuple(std::move(plan), resources));
     return std::shared_ptr<const Work>(both, &both->second);
   };
-  context_.work = co_await scope_.Persist(unpack, context_.OnError());
+  auto work = co_await scope_.Persist(unpack, context_.OnError());
   seconds_to_begin_ = runtime.Now() - started_at_;
+  // Work that is under way keeps the earlier run's rows, and the plan counts on their memory.
+  if (hooks_.is_leaving() && MemoryClaim(work->plan().worker_bytes()).lacking_bytes().value_or(0) > 0) {
+    while (hooks_.is_leaving()) co_await scope_.Sleep(kPollSoonSeconds);
+  }
+  context_.work = std::move(work);
   kept_.checked_run_id == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};

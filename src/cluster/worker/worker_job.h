@@ -28,6 +28,7 @@ class WorkerJob {
   struct Hooks {
     std::function<void()> report_now;
     std::function<void()> on_begun;
+    std::function<bool()> is_leaving;  // Work on an earlier run is still under way.
   };
 
   WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
