@@ -20,6 +20,9 @@ namespace {
 
 using Files = std::vector<ObjectInfo>;
 
+// It outlasts a job's marker, and lets the job publish nothing.
+constexpr const char* kWithdrawalMarker = "_withdrawn";
+
 enum class Kind { kData, kVector, kCompanion, kMarker, kForeign };
 
 std::string NameOf(const ObjectInfo& file) { return file.url.substr(file.url.rfind('/') + 1); }
@@ -34,7 +37,8 @@ Kind KindOf(const ObjectInfo& file) {
   if (std::regex_match(name, data)) return Kind::kData;
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
   if (std::regex_match(name, companion)) return Kind::kCompanion;
-  if (name == kJobMarkerName || name == kRevivalMarker || std::regex_match(name, attempt))
+  if (name == kJobMarkerName || name == kRevivalMarker || name == kWithdrawalMarker ||
+      std::regex_match(name, attempt))
     return Kind::kMarker;
   return Kind::kForeign;
 }
@@ -119,6 +123,15 @@ void DeleteEmptyFolders(Store& store, const std::string& url, const std::string&
     store.DeleteEmptyFolders(std::format("{}/{}", url, folder));
 }
 
+void NoteWithdrawal(Store& store, const std::string& url, const std::string& job_id) {
+  if (store.ListNames(std::format("{}/{}", url, DataFolder(job_id))).empty()) return;
+  try {
+    store.Put(std::format("{}/{}/{}", url, CompanionFolder(job_id), kWithdrawalMarker), "");
+  } catch (const Error&) {
+    return;  // A full disk needs the deletion all the more.
+  }
+}
+
 // A running job may keep files of the version that it pinned, all of which are older than its own.
 int64_t NewestFileItMayKeep(const Files& own_files) {
   const auto revives = [](const ObjectInfo& file) { return NameOf(file) == kRevivalMarker; };
@@ -138,7 +151,7 @@ class Cleaner {
     const auto jobs = ListJobs(store_, url_);
     for (const auto& [job_id, files] : jobs) {
       if (const auto version = options_.has_ended ? options_.has_ended(job_id, files) : std::nullopt)
-        ended_[job_id] = {*version, std::ranges::any_of(files, IsJobMarker)};
+        ended_[job_id] = {*version, std::ranges::any_of(files, ShowsLeftovers)};
     }
     Cleaning found = FindGarbage(jobs, options_.now_ms);
     if (options_.dry_run) return found;
@@ -167,7 +180,9 @@ class Cleaner {
   Cleaning DeleteIfStillGarbage(const Files& announced) {
     // The log's times are the store's, and this machine's clock may be ahead of that.
     const int64_t now_ms =
-        std::min(options_.now_ms, AnnounceDoomed(store_, url_, announced).value_or(options_.now_ms));
+        std::min(options_.now_ms, options_.may_write
+                                      ? AnnounceDoomed(store_, url_, announced).value_or(options_.now_ms)
+                                      : TimeOfLastEntry());
     Files job_markers;
     std::ranges::copy_if(announced, std::back_inserter(job_markers), IsJobMarker);
     Delete(store_, job_markers, pool_);
@@ -181,6 +196,11 @@ class Cleaner {
     std::ranges::copy(job_markers, std::back_inserter(cleaning.deleted));
     std::ranges::sort(cleaning.deleted, {}, &ObjectInfo::url);
     return cleaning;
+  }
+
+  int64_t TimeOfLastEntry() const {
+    const auto entries = ListEntries(store_, url_);
+    return entries.empty() ? 0 : entries.rbegin()->second.modified_ms;
   }
 
   // A version was replaced when the next entry was written.
@@ -205,7 +225,10 @@ class Cleaner {
                                       !judge.EntryMayLand(job_id, files)))
         continue;
       garbage.unfinished_jobs.push_back(job_id);
-      keepable_until_ms = std::max(keepable_until_ms, NewestFileItMayKeep(files));
+      if (!options_.jobs_keep_files) continue;
+      // With no announcement, nothing stops it from bringing any file back.
+      keepable_until_ms = options_.may_write ? std::max(keepable_until_ms, NewestFileItMayKeep(files))
+                                             : std::numeric_limits<int64_t>::max();
     }
     for (const auto& [job_id, files] : jobs) {
       if (std::ranges::binary_search(garbage.unfinished_jobs, job_id)) continue;
@@ -231,6 +254,8 @@ class Cleaner {
 
 bool IsJobMarker(const ObjectInfo& file) { return NameOf(file) == kJobMarkerName; }
 
+bool ShowsLeftovers(const ObjectInfo& file) { return IsJobMarker(file) || NameOf(file) == kWithdrawalMarker; }
+
 Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool) {
   PinOutput(store, url);
   return Parsing(url, [&] { return Cleaner(store, url, options, pool).Run(); });
@@ -239,7 +264,10 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
                      Pool& pool) {
   Files job_markers = ListOwn(store, url, CompanionFolder(job_id));
+  const bool has_leftovers = std::ranges::any_of(job_markers, ShowsLeftovers);
+  const bool was_attempted = LatestAttempt(job_markers) >= 0;
   std::erase_if(job_markers, std::not_fn(IsJobMarker));
+  if (!job_markers.empty() && !was_attempted) NoteWithdrawal(store, url, job_id);
   Delete(store, job_markers, pool);
   Files files = ListOwn(store, url, DataFolder(job_id));
   std::ranges::move(ListOwn(store, url, CompanionFolder(job_id)), std::back_inserter(files));
@@ -248,7 +276,7 @@ void DeleteLeftovers(Store& store, const std::string& url, const std::string& jo
         Judge judge(store, url);
         const auto version = judge.VersionOf(job_id);
         // Without its marker, the job may have been published in a log that is not all here.
-        if ((!version && job_markers.empty()) || judge.EntryMayLand(job_id, files)) return false;
+        if ((!version && !has_leftovers) || judge.EntryMayLand(job_id, files)) return false;
         judge.Retain(version.value_or(pinned_version + 1));
         std::erase_if(files, [&](const ObjectInfo& file) { return judge.IsNeeded(job_id, file); });
         return true;

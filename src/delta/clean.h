@@ -18,6 +18,8 @@ struct CleanOptions {
   int64_t retention_ms = 0;  // A version stays readable for this long after it was replaced.
   int64_t now_ms = 0;
   bool dry_run = false;
+  bool may_write = true;        // Otherwise it deletes only what is safe without a write, as on a full disk.
+  bool jobs_keep_files = true;  // Of the versions that they pinned, as a refresh does.
   // If the job with these files has ended, a version that the log must have reached in order to show whether
   // it was published. Without it, every job that is not in the log counts as still running.
   std::function<std::optional<int64_t>(const std::string& job_id, std::span<const ObjectInfo> files)>
@@ -37,11 +39,14 @@ struct Cleaning {
 Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool);
 
 // Keeps a job that began at `pinned_version` from writing any new log entry, and deletes those of its files
-// that no version has or can get. Any that are in doubt are left to Clean.
+// that no version has or can get. Any that are in doubt are left to Clean. If it is cut short, either takes
+// it up.
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
                      Pool& pool);
 
 // Whether it is a job's marker, without which the job cannot publish.
 bool IsJobMarker(const ObjectInfo& file);
+// Whether it shows that its job's leftovers have yet to be deleted.
+bool ShowsLeftovers(const ObjectInfo& file);
 
 }  // namespace nearjoin::delta

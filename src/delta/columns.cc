@@ -104,6 +104,18 @@ void NoteUnits(Json& field, const std::string& units, const std::string& url) {
   field["metadata"][kUnitsKey] = units;
 }
 
+// Numbers that only their values can show to fit. Few decimals are exactly a float, so those two do not mix.
+bool MayHold(const arrow::DataType& stored, const arrow::DataType& own) {
+  if (own.id() == arrow::Type::DICTIONARY)
+    return MayHold(stored, *static_cast<const arrow::DictionaryType&>(own).value_type());
+  if (stored.id() == arrow::Type::LIST && arrow::is_list(own.id()))
+    return MayHold(*stored.field(0)->type(), *own.field(0)->type());
+  const auto is_exact = [](const arrow::DataType& type) {
+    return arrow::is_integer(type) || arrow::is_decimal(type);
+  };
+  return (arrow::is_numeric(stored) && arrow::is_numeric(own)) || (is_exact(stored) && is_exact(own));
+}
+
 }  // namespace
 
 bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column) {
@@ -130,7 +142,8 @@ std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const st
     const auto stored = Find(table, column->name());
     if (stored == table.end()) continue;
     const auto field = ToField(*stored);
-    const bool takes_type = !IsUnwritten(*stored) && CanHold(*field->type(), column);
+    const bool takes_type = !IsUnwritten(*stored) &&
+                            (CanHold(*field->type(), column) || MayHold(*field->type(), *column->type()));
     fitted.back() = takes_type ? field : fitted.back()->WithName(field->name());
   }
   return arrow::schema(fitted);

@@ -15,7 +15,7 @@ namespace nearjoin::delta {
 // `stored` is storable. An integer or a decimal that turns out too large fails the job when it is written.
 bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column);
 
-// The types in which a new partition stores these columns: the table's where they hold the values, and
+// The types in which a new partition stores these columns: the table's where they may hold the values, and
 // otherwise storable ones. A column of the null type that the table has no type for stays so, and the files
 // must leave it out.
 std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const std::string& table_schema);

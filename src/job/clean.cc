@@ -9,6 +9,8 @@
 #include <ranges>
 
 #include "delta/layout.h"
+#include "delta/publish.h"
+#include "delta/replay.h"
 #include "job/commit.h"
 #include "job/iceberg_output.h"
 #include "job/ledger.h"
@@ -25,6 +27,8 @@ using Files = std::vector<ObjectInfo>;
 // A job's records make its id safe to retry, and tell a paused coordinator how it ended. A short --retention
 // must not undo that.
 constexpr int64_t kLeastRecordAgeMs = int64_t{7} * 24 * 3600 * 1000;
+
+constexpr std::string_view kProbeContent = "probe";  // As RequirePutIfAbsent writes it.
 
 struct JobFiles {
   Files working;
@@ -76,6 +80,15 @@ JobStatus Cancelled(const Plan& plan) {
   return status;
 }
 
+// Whether a job with a later turn has written the whole table since that time.
+bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms) {
+  const delta::PinnedOutput table = delta::PinOutput(store, run.spec().out());
+  if (!table.versions.contains("") || table.submitted_us.at("") <= run.submitted_us()) return false;
+  const auto entries = delta::ListEntries(store, run.spec().out());
+  const auto entry = entries.find(table.versions.at(""));
+  return entry != entries.end() && entry->second.modified_ms > time_ms;
+}
+
 // The records under one state URL.
 class Records {
  public:
@@ -100,6 +113,7 @@ class Records {
   std::optional<int64_t> HasEnded(const std::string& run_id, std::span<const ObjectInfo> files) {
     const std::string job_id = JobOfRunId(run_id);
     const auto plan = ledger_.ReadPlan(job_id);
+    if (EndsAsSuperseded(run_id, files)) return -1;
     if (!plan || RunIdOf(*plan) != run_id) {
       if (IsDeadDraft(files, plan.has_value())) return -1;
       // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
@@ -110,7 +124,8 @@ class Records {
     const auto ending = ledger_.ReadEnding(*plan);
     if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
     if (!ending && !given_up_.contains(run_id)) return std::nullopt;
-    return std::ranges::any_of(files, delta::IsJobMarker) ? -1 : std::max<int64_t>(plan->pinned_version(), 0);
+    return std::ranges::any_of(files, delta::ShowsLeftovers) ? -1
+                                                             : std::max<int64_t>(plan->pinned_version(), 0);
   }
 
   // Or was cancelled, or given up.
@@ -157,6 +172,7 @@ class Records {
   bool IsOlder(int64_t modified_ms, int64_t age_ms) {
     if (modified_ms >= request_.now_ms - age_ms) return false;
     if (request_.dry_run) return true;
+    if (!request_.may_write) return false;
     if (!store_now_ms_) {
       const std::string clock = url_ + "/clock";
       store_.Put(clock, "");
@@ -167,7 +183,7 @@ class Records {
   }
 
   bool GivesUp(const std::string& job_id, const JobFiles& files) {
-    if (ledger_.ReadEnding(job_id)) return false;
+    if (!request_.may_write || ledger_.ReadEnding(job_id)) return false;
     auto plan = ledger_.ReadPlan(job_id);
     if (!plan) return !files.working.empty() && IsOlder(files.modified_ms, request_.retention_ms);
     // These records lie in the output, and go with it wherever it is copied.
@@ -192,6 +208,30 @@ class Records {
     if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
     return id_is_taken ||
            IsOlder(files[0].modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
+  }
+
+  // A marker alone, of a job that never reached the queue, and whose rows a later job has since replaced.
+  bool EndsAsSuperseded(const std::string& run_id, std::span<const ObjectInfo> files) {
+    if (files.size() != 1 || !delta::IsJobMarker(files[0]) || !IsWithin(files[0].url, request_.out) ||
+        IsIcebergFolder(request_.out))
+      return false;
+    // A probe that has landed late names no records.
+    const std::string state_url = StateUrlInMarker(store_.Get(files[0].url).value_or(""));
+    if (state_url != kProbeContent && !IsSamePlace(state_url, url_)) return false;
+    Plan run;
+    run.set_job_id(JobOfRunId(run_id));
+    run.set_run_id(run_id);
+    run.set_submitted_us(ReadMarker(store_, files[0]).turn);
+    run.mutable_spec()->set_out(request_.out);
+    if (!WasReplacedSince(store_, run, files[0].modified_ms) || ledger_.ReadEnding(run) ||
+        std::ranges::count(ledger_.QueuedJobs(), run.job_id()) > 0 ||
+        !IsOlder(files[0].modified_ms, request_.retention_ms))
+      return false;
+    // Its plan may yet land.
+    JobStatus ending = StatusOf(run);
+    ending.set_state(JobStatus::SUPERSEDED);
+    if (!request_.dry_run && !is_local() && state_url != kProbeContent) ledger_.End(ending);
+    return true;
   }
 
   Store& store_;
@@ -288,9 +328,7 @@ bool MayHaveLeftParts(Store& store, const Ledger& ledger, const std::string& job
   }
 }
 
-}  // namespace
-
-delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_pool) {
+delta::Cleaning CleanOnce(Store& store, const CleanRequest& request, Pool& store_pool) {
   JobSpec spec;
   spec.set_out(request.out);
   spec.set_single_file(request.out.ends_with(".parquet") && store.List(request.out).empty());
@@ -301,8 +339,10 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
   Files working_files;
   for (Records& records : states) std::ranges::move(records.Survey(), std::back_inserter(working_files));
 
-  delta::CleanOptions options{
-      .retention_ms = request.retention_ms, .now_ms = request.now_ms, .dry_run = request.dry_run};
+  delta::CleanOptions options{.retention_ms = request.retention_ms,
+                              .now_ms = request.now_ms,
+                              .dry_run = request.dry_run,
+                              .may_write = request.may_write};
   options.has_ended = [&](const std::string& run_id, std::span<const ObjectInfo> files) {
     std::optional<int64_t> version;
     for (Records& records : states) version = std::max(version, records.HasEnded(run_id, files));
@@ -312,10 +352,14 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
   delta::Cleaning cleaning;
   if (IsIcebergFolder(request.out)) {
     cleaning = CleanIcebergOutput(store, spec, options, store_pool);
+  } else if (spec.single_file()) {
+    cleaning = CleanSideFolders(store, spec, options);
   } else if (!request.out.empty()) {
-    cleaning = spec.single_file() ? CleanSideFolders(store, spec, options)
-                                  : delta::Clean(store, request.out, options, store_pool);
+    const delta::PinnedOutput table = delta::PinOutput(store, request.out);
+    options.jobs_keep_files = table.is_index || table.schema.empty();
+    cleaning = delta::Clean(store, request.out, options, store_pool);
   }
+  if (!request.may_write) return cleaning;
   std::ranges::move(working_files, std::back_inserter(cleaning.deleted));
   for (const Records& records : states) {
     if (!request.dry_run) records.Finish();
@@ -323,6 +367,26 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
                                     request.dry_run),
                       std::back_inserter(cleaning.deleted));
   }
+  return cleaning;
+}
+
+}  // namespace
+
+delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_pool) {
+  std::optional<Error> fault;
+  try {
+    return CleanOnce(store, request, store_pool);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUnavailable || request.dry_run) throw;
+    fault = error;
+  }
+  // The store may be full, so room is made first.
+  CleanRequest frugal = request;
+  frugal.may_write = false;
+  const Files freed = CleanOnce(store, frugal, store_pool).deleted;
+  if (freed.empty()) throw Error(*fault);
+  delta::Cleaning cleaning = CleanOnce(store, request, store_pool);
+  cleaning.deleted.insert(cleaning.deleted.begin(), freed.begin(), freed.end());
   return cleaning;
 }
 

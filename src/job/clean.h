@@ -17,6 +17,7 @@ struct CleanRequest {
   int64_t retention_ms = 0;
   int64_t now_ms = 0;  // It counts only as far as the store's clock agrees.
   bool dry_run = true;
+  bool may_write = true;  // As in delta::CleanOptions.
 };
 
 // Deletes old versions' files, what ended jobs have left, and old records. Nothing queues a job without a

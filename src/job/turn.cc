@@ -48,15 +48,6 @@ std::string JobOfMarker(const std::string& url) {
   return JobOfRunId(url.substr(run, url.find('/', run) - run));
 }
 
-// A marker that is damaged, or of an earlier release, has only its stamp.
-Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker) {
-  const std::string content = store.Get(marker.url).value_or("");
-  const std::string line = content.substr(StateUrlInMarker(content).size());
-  const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
-  const int64_t stamp = marker.modified_ms * 1000;
-  return {line == TurnLine(turn) ? turn : stamp, stamp};
-}
-
 // A listing has it more exactly than a look at one object.
 int64_t StampOfMarker(Store& store, const Plan& draft) {
   const std::string marker = JobMarkerUrl(draft);
@@ -123,6 +114,14 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
 }
 
 }  // namespace
+
+Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker) {
+  const std::string content = store.Get(marker.url).value_or("");
+  const std::string line = content.substr(StateUrlInMarker(content).size());
+  const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
+  const int64_t stamp = marker.modified_ms * 1000;
+  return {line == TurnLine(turn) ? turn : stamp, stamp};
+}
 
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
                   const Age& age_us, Pool& store_pool) {

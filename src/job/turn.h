@@ -32,6 +32,9 @@ struct Rivals {
   int64_t waited_us = 0;  // The age of its command, when it had seen these.
 };
 
+// A marker that is damaged, or of an earlier release, has only its stamp.
+Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker);
+
 // Pins the output, and writes nothing. `queued` are jobs whose markers may not show their turns.
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
                   const Age& age_us, Pool& store_pool);

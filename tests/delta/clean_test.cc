@@ -191,6 +191,43 @@ TEST(Clean, TheEndOfAJobSparesEveryVersionThatHasItsFiles) {
   EXPECT_THAT(store.List(kTable + "/_data"), IsEmpty());
 }
 
+TEST(Clean, ADeletionOfLeftoversThatIsCutShortCanBeTakenUp) {
+  Pool pool;
+  for (const bool by_clean : {false, true}) {
+    for (int calls = 0;; ++calls) {
+      InterruptedStore store;
+      PublishAt(store, 100, "a");
+      store.Put(ProbeOf("cancelled"), "");
+      Job(store, "cancelled", 1, 3);
+      const auto withdraw = [&] { DeleteLeftovers(store, kTable, "cancelled", 0, pool); };
+      struct Killed {};
+      store.Interrupt(calls, [] { throw Killed(); });
+      try {
+        withdraw();
+        break;
+      } catch (const Killed&) {
+        if (!by_clean) withdraw();
+      }
+      if (by_clean)
+        Clean(store, {.retention_ms = 9000, .now_ms = 1000, .has_ended = [](auto&&...) { return -1; }});
+      EXPECT_THAT(store.ListNames(kTable + "/data"), ElementsAre("a")) << calls;
+      EXPECT_THAT(store.List(kTable + "/_data/cancelled"), IsEmpty()) << calls;
+    }
+  }
+}
+
+TEST(Clean, WithoutAWriteItGoesByTheLastEntrysTimeAndSparesWhatARefreshMayKeep) {
+  MemoryStore store;
+  store.Put(ProbeOf("refresh"), "");
+  PublishAt(store, 100, "a");
+  PublishAt(store, 200, "b");
+  PublishAt(store, 300, "c");
+  CleanOptions options{.retention_ms = 100, .now_ms = 9000, .may_write = false};
+  EXPECT_THAT(CleanAt(store, options), IsEmpty());
+  options.jobs_keep_files = false;
+  EXPECT_THAT(CleanAt(store, options), ElementsAre("data/a/0.pq"));
+}
+
 TEST(Clean, RefusesSomeoneElsesFolder) {
   MemoryStore store;
   store.Put(kTable + "/photo.jpg", "");

@@ -5,7 +5,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.parquet as pq
 from open_bugs import known_issue, setting_up
-from oracle import make_table, write_inputs
+from oracle import make_table
 from peaks import noise
 
 
@@ -21,17 +21,6 @@ def test_the_longest_decimal_is_compared_with_a_fraction(nearjoin, tmp_path, tri
         pq.write_table(make_table(noise(2, 4), amount=amounts), tmp_path / "base")
         run = join_to_itself(nearjoin, tmp_path, "--base-where", "amount > 1.5")
     assert run.returncode == 0, run.stderr
-
-
-@known_issue("the types alone decide whether a column can hold later values")
-def test_a_partition_of_integers_follows_one_of_doubles(nearjoin, tmp_path, trigger):
-    def night(day, price):
-        join = write_inputs(tmp_path, make_table(noise(1, 4), price=[price]), make_table(noise(3, 4)))
-        nearjoin.run(*join, "--query-columns", "price", "--partition", f"day={day}")
-
-    with setting_up():
-        night(1, 20.0)
-    night(2, 30 if trigger else 30.0)
 
 
 @known_issue("a file that its folder rules out is never opened")

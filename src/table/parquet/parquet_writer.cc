@@ -115,15 +115,38 @@ std::shared_ptr<arrow::DataType> WithWidestDecimals(const std::shared_ptr<arrow:
                            static_cast<const arrow::DecimalType&>(*type).scale());
 }
 
+arrow::Type::type InnermostOf(const arrow::DataType& type) {
+  if (type.id() == arrow::Type::DICTIONARY)
+    return InnermostOf(*static_cast<const arrow::DictionaryType&>(type).value_type());
+  return arrow::is_list(type.id()) ? InnermostOf(*type.field(0)->type()) : type.id();
+}
+
+std::shared_ptr<arrow::DataType> WithDoubles(const arrow::DataType& type) {
+  if (type.id() != arrow::Type::LIST) return arrow::float64();
+  return arrow::list(type.field(0)->WithType(WithDoubles(*type.field(0)->type())));
+}
+
+// Arrow's cast rounds to single precision without an error.
+arrow::Result<std::shared_ptr<arrow::Array>> CastExactly(const arrow::Array& values,
+                                                         const std::shared_ptr<arrow::DataType>& type) {
+  if (InnermostOf(*type) != arrow::Type::FLOAT || InnermostOf(*values.type()) == arrow::Type::FLOAT)
+    return CastValues(values, type);
+  ARROW_ASSIGN_OR_RAISE(const auto doubles, CastValues(values, WithDoubles(*type)));
+  ARROW_ASSIGN_OR_RAISE(auto floats, CastValues(*doubles, type));
+  ARROW_ASSIGN_OR_RAISE(const auto back, CastValues(*floats, doubles->type()));
+  if (back->Equals(*doubles, arrow::EqualOptions().nans_equal(true))) return floats;
+  return arrow::Status::Invalid("a value has more digits than a float holds");
+}
+
 std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const arrow::Field& field) {
   if (values->type()->Equals(field.type())) return values;
   if (values->null_count() == values->length())
     return Unwrap(arrow::MakeArrayOfNull(field.type(), values->length()));
   // Arrow narrows offsets as they stand, so a slice is first copied to begin at zero.
   if (!arrow::is_fixed_width(values->type_id())) values = Unwrap(arrow::Concatenate({values}));
-  auto narrow = CastValues(*values, field.type());
+  auto narrow = CastExactly(*values, field.type());
   if (narrow.status().IsInvalid()) {
-    const auto wide = CastValues(*values, WithWidestDecimals(field.type()));
+    const auto wide = CastExactly(*values, WithWidestDecimals(field.type()));
     if (wide.ok()) narrow = CastValues(**wide, field.type());
   }
   // Lists of the null type are stored as lists of text, and text has no cast to some types.

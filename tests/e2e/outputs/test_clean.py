@@ -93,3 +93,54 @@ def test_a_killed_job_is_given_up_just_as_listed(nearjoin, small_tables, endless
     assert (deleted["files"], deleted["unfinished_jobs"]) == (listed["files"], [])
     assert sorted(map(str, Path.cwd().glob("out/data/*/*"))) == nearjoin.json("files", "out")["files"]
     nearjoin.run(*join, code=CANCELLED)
+
+
+def test_a_queued_join_keeps_no_old_version(nearjoin, small_tables, start_cluster):
+    cluster = start_cluster(1)
+    join = ["join", *small_tables, "--cluster", cluster.file, "--out", "out"]
+    for _ in range(3):
+        nearjoin.run(*join)
+    nearjoin.run(*join, "-k", 1, "--job-id", "queued", "--min-workers", 2, "--detach")
+    nearjoin.run("clean", "--out", "out", *AT_ONCE)
+    assert len(list(Path("out/data").iterdir())) == 1
+    nearjoin.run(*join, "-k", 1, "--job-id", "queued")
+    assert rows_in("out") == 50
+
+
+@pytest.mark.parametrize("lost", [["queue/lost"], ["queue/lost", "jobs/lost/plan.json"]])
+def test_a_refresh_that_was_never_accepted_keeps_no_old_version(nearjoin, small_tables, start_cluster, lost):
+    cluster = start_cluster(1)
+    build, state = ["index", *small_tables[2:], "--out", "index", "--lists", 8], cluster.folder / "state"
+    nearjoin.run(*build)
+    nearjoin.run(*build, "--cluster", cluster.file, "--job-id", "lost", "--min-workers", 2, "--detach")
+    cluster.kill(cluster.coordinators[0])
+    nearjoin.run(*build, "--seed", 5)
+    clean = ["clean", "--out", "index", "--state", state, *AT_ONCE]
+    assert nearjoin.json(*clean)["files"] == []
+    for record in lost:
+        (state / record).unlink()
+    assert nearjoin.json(*clean)["unfinished_jobs"] == []
+    assert len(list(Path("index/data").iterdir())) == 1
+
+
+def test_nor_does_a_probe_that_has_landed_late(nearjoin, small_tables):
+    build = ["index", *small_tables[2:], "--out", "index", "--lists", 8]
+    nearjoin.run(*build)
+    (folder := Path("index/_data/0123456789abcdef")).mkdir()
+    (folder / "_put_if_absent.probe").write_text("probe")
+    nearjoin.run(*build, "--seed", 5)
+    assert nearjoin.json("clean", "--out", "index", *AT_ONCE)["unfinished_jobs"] == []
+    assert len(list(Path("index/data").iterdir())) == 1
+
+
+def test_a_full_disk_is_freed(nearjoin, small_tables):
+    script = """
+        mkdir disk
+        mount -t tmpfs -o size=2m small disk
+        for k in 1 2 3; do "$0" join "$@" -k $k --out disk/out --quiet; done
+        cat /dev/zero > disk/filler || true
+        "$0" clean --out disk/out --retention 0s --delete --quiet
+        "$0" verify "$@" -k 3 --out disk/out --quiet
+        ls disk/out/data"""
+    launcher = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+    assert len(nearjoin.run(*small_tables, launcher=launcher).stdout.split()) == 1

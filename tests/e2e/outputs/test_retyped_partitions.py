@@ -289,3 +289,27 @@ def test_a_first_partition_that_cannot_be_converted_leaves_nothing(
     assert "query_value" in errors
     assert len(list(out.glob("data/**/*.pq"))) == 1
     assert rows_of(nearjoin, out)["day"].to_pylist() == ["2"]
+
+
+@pytest.mark.parametrize(
+    ("first", "fitting", "misfits"),
+    [
+        ([0.5], 30, [2**53 + 1]),
+        ([1], 30.0, [30.5, float("nan"), 2.0**63]),
+        (pa.array([1], pa.int8()), 30.0, [300.0]),
+        (pa.array([1.5], pa.float32()), 0.25, [0.1, 1e300, 2**24 + 1]),
+        (pa.array([[1.5]], pa.list_(pa.float32())), [0.25, None], [[0.1]]),
+        ([Decimal("19.99")], Decimal("1.250"), [Decimal("1.255")]),
+        ([1], np.float16(3), [np.float16(2.5)]),
+        (pa.array([1.5], pa.float32()), np.float16(0.25), [np.uint64(2**64 - 1)]),
+        ([1], Decimal("2.00"), [Decimal("2.01"), Decimal(f"{2**64}.0")]),
+    ],
+)
+def test_later_numbers_are_converted_only_if_they_fit(nearjoin, night, tmp_path, first, fitting, misfits):
+    nearjoin.run(*night(1, value=first))
+    nearjoin.run(*night(2, value=[fitting, None]))
+    for misfit in misfits:
+        assert (
+            "cannot write column 'query_value'" in nearjoin.run(*night(3, value=[misfit]), code=INPUT).stderr
+        )
+    assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist()[1:] == [fitting, None]
