@@ -163,6 +163,16 @@ TEST_F(WaitingJobsTest, KnownIssueWorkersThatDoNotAnswerLetALeaderAcceptAJobOnIt
   EXPECT_THAT(EndingOf(job).failure().message(), testing::HasSubstr("does not see the job's folder"));
 }
 
+TEST_F(WaitingJobsTest, KnownIssueALoneLeaderAcceptsAJobOnItsOwnDiskBeforeWorkersAreUp) {
+  for (const Address& worker : workers) world.Crash(worker);
+  world.timeline.RunFor(5);
+  leader.unmounted = "/out";
+  LeaveWaiting(job);
+  for (const Address& worker : workers) world.Start(worker);
+  world.timeline.RunFor(60);
+  EXPECT_THAT(EndingOf(job).failure().message(), testing::HasSubstr("does not see the job's folder"));
+}
+
 class QueuedBehindTest : public WaitingJobsTest {
  protected:
   QueuedBehindTest() {
