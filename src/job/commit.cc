@@ -3,6 +3,7 @@
 #include <arrow/type.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <format>
 #include <map>
 
@@ -41,6 +42,18 @@ std::optional<JobStatus> FindOnShare(const Plan& plan, const Output& output) {
   auto published = output.FindPublished();
   if (!published || IsS3(plan.spec().out())) return published;
   return output.IsBare() ? std::nullopt : output.FindPublished();
+}
+
+// Of an output that is not in sight. The folder that an absent share leaves behind is empty.
+bool SeemsDeleted(Store& store, const std::string& out) {
+  bool is_deleted = false;
+  FaultOf([&] {
+    std::filesystem::path above = std::filesystem::path(FollowLinks(out)).parent_path();
+    while (!IsS3(out) && above.has_relative_path() && !IsFolder(above)) above = above.parent_path();
+    is_deleted = store.ListNames(out).empty() && !store.Stat(out) &&
+                 (IsS3(out) || !above.has_relative_path() || !store.ListNamesAnywhere(above).empty());
+  });
+  return is_deleted;
 }
 
 // The same command, run twice at once, is one job, and the first to end it deletes its working files.
@@ -210,7 +223,9 @@ class Committer {
       output_->Withdraw(options_.now_us);
       Settle(FindOnShare(plan_, *output_));
     });
+    // Unless the job gives up, its records may have been restored, and lack an attempt.
     const bool is_open = fault && !(options_.is_cancelled && facts_.decision == Decision::kCommit &&
+                                    (options_.gives_up || SeemsDeleted(store_, plan_.spec().out())) &&
                                     ForbidAttempts(store_, plan_));
     facts_.withdrawal = is_open ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
     facts_.may_land.reset();

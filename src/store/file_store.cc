@@ -284,7 +284,7 @@ class FileUpload final : public Upload {
       throw Error(ErrorKind::kUnavailable,
                   std::format("cannot write {}: it was replaced meanwhile", path_.native()));
     Rename();
-    SyncFolder(path_.parent_path());
+    SyncPlaced();
   }
 
   void Replace() {
@@ -303,11 +303,20 @@ class FileUpload final : public Upload {
     if (!won && errno != EEXIST) Fail("link", path_);
     unlink(temporary_.c_str());
     // The loser syncs too: the winner may have died before it did.
-    SyncFolder(path_.parent_path());
+    won ? SyncPlaced() : SyncFolder(path_.parent_path());
     return won;
   }
 
  private:
+  // Readers see the file already, so no fault may pass for a refusal.
+  void SyncPlaced() const {
+    try {
+      SyncFolder(path_.parent_path());
+    } catch (const Error& error) {
+      throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+    }
+  }
+
   static std::string VersionOf(const std::optional<struct stat>& status) {
     return status ? Describe("", *status).version : "";
   }

@@ -52,9 +52,10 @@ TEST_F(Replacing, AWriteFailsIfTheDiskTurnsReadOnlyBeforeItsNameIsSynced) {
   store->Put(file, "old");
   on_sync = [](bool is_folder) { return is_folder ? EROFS : 0; };
   const auto fails = Fails(ErrorKind::kInput, "cannot sync");
-  EXPECT_THAT([&] { store->PutIfAbsent(file + "2", "new"); }, fails);
+  const auto may_have_landed = Fails(ErrorKind::kUnavailable, "cannot sync");
+  EXPECT_THAT([&] { store->PutIfAbsent(file + "2", "new"); }, may_have_landed);
   EXPECT_THAT([&] { store->Put(file, "new"); }, fails);
-  EXPECT_THAT([&] { Replace(file, "new"); }, fails);
+  EXPECT_THAT([&] { Replace(file, "new"); }, may_have_landed);
 }
 
 TEST_F(Replacing, OfTwoUploadsThatOverlapOnlyOneFinishes) {

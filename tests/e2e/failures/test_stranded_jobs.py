@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -326,6 +327,34 @@ def test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_delete
     cluster.restart(leader)
     nearjoin.run("cancel", "night", "--cluster", cluster.file)
     assert status_of(cluster)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_restored_job_is_not_cancelled_while_its_share_is_away(
+    nearjoin, start_cluster, small_tables, tmp_path, name
+):
+    share, state = tmp_path / "share", tmp_path / "state"
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    (leader,), client = cluster.coordinators, ["--cluster", cluster.file]
+    defects.restart_with(cluster, leader, env=defects.pausing_after("*/outcome.json", tmp_path))
+    job = nearjoin.start("join", *small_tables, "--out", share / name, *NIGHT, *client)
+    wait_until((tmp_path / "paused").exists)
+    cluster.kill(leader)
+    shutil.copytree(state, tmp_path / "backup")
+    cluster.restart(leader)
+    assert job.wait(60) == 0
+    for node in leader, *cluster.workers:
+        cluster.kill(node)
+    shutil.rmtree(state)
+    (tmp_path / "backup").rename(state)
+    share.rename(tmp_path / "away")
+    share.mkdir()
+    cluster.restart(leader)
+    cancel = nearjoin.start("cancel", "night", *client)
+    with pytest.raises(subprocess.TimeoutExpired):
+        cancel.wait(20)
+    (tmp_path / "away").rename(share)
+    nearjoin.run("wait", "night", *client)
 
 
 @needs_mounts
