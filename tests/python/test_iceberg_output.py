@@ -488,11 +488,13 @@ def test_cleaning_leaves_an_interrupted_jobs_parts_to_the_next_commit(cluster, t
         wait_until((tmp_path / "paused").exists)
         wait_until(lambda: stopped(client.children())).kill()
     cleaning = {"out": folder, "retention": "0s", "state": cluster.parent / "state"}
-    assert stored() > needed
+    with_parts = stored()
+    assert with_parts > needed
     assert not [file for file in run(["clean"], cleaning)["files"] if file.endswith(".pq")]
     run(["clean", "--delete"], cleaning)
     with pytest.raises(nearjoin.UsageError):
         run(["clean", "--delete"], cleaning | {"out": table.location().removeprefix("file://")})
+    assert stored() == with_parts
     nearjoin.wait(waiting, cluster, out=table)
     assert stored() == needed
     assert history(table) == [1, 2, 3]

@@ -373,6 +373,8 @@ def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
         (companions / "_writes_version_1").touch()
     cluster.add_worker()
     wait_until(lambda: "Read-only file system" in str(status_of(cluster)))
+    if may_land:
+        wait_until(lambda: "Read-only file system" in (status_of(cluster)["activity"] or ""))
     nearjoin.run(*join, tmp_path / "other")
     if not may_land:
         failure = nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT)

@@ -1,0 +1,24 @@
+"""A job that was accepted should outlast a mount that its coordinators lacked."""
+
+import defects
+import pytest
+from open_bugs import NIGHT, known_issue, setting_up
+
+
+@pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a node its own mounts")
+@known_issue("with no worker up, nobody can tell that the job's marker is on the leader's own disk")
+def test_a_job_that_was_accepted_with_no_worker_up_commits(
+    nearjoin, start_cluster, small_tables, tmp_path, trigger
+):
+    with setting_up():
+        cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+        (leader,), (worker,) = cluster.coordinators, cluster.workers
+        client = ["--cluster", cluster.file, "--patience", 200]
+        cluster.kill(worker)
+        defects.unmount(cluster, leader, tmp_path / ("share" if trigger else "other"))
+        join = ["join", *small_tables, "--out", tmp_path / "share/out", *NIGHT]
+        nearjoin.run(*join, *client, "--min-workers", 1, "--detach")
+        defects.restart_with(cluster, leader, launcher=[])
+        cluster.restart(worker)
+        ending = nearjoin.run("wait", "night", *client, code=None)
+    assert ending.returncode == 0, ending.stderr
