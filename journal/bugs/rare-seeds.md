@@ -11,3 +11,8 @@
 | 55853 | A job failed for good with "Read-only file system" | Its refusal was stored as a failure just after the state folder took writes again | The client tries again | `ARefusalByRecordsThatTakeWritesAgainIsNotStoredAsAFailure` |
 
 **Cost.** Each review of a crew looks at every worker once more. That was not timed.
+
+## Seed 12351 of 328996e3 (open)
+
+A leader without the inputs had lost its only worker, and refused a sound job. Another leader's draft was still there, so the refusal was stored as a failure.
+The judge excuses that refusal but not the failure, and stays so. No fix was tried. `brief_faults_test.cc` expects the failure.

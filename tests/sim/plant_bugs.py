@@ -62,15 +62,15 @@ BUGS = [
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",
-        "if (store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)) &&",
-        "if (store.Put(LogFileUrl(url, taken), SealEntry(entry));",
+        "store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry))",
+        "(store.Put(LogFileUrl(url, taken), SealEntry(entry)), true)",
     ),
     Bug(
         "an outcome without put-if-absent",
         "src/job/ledger.cc",
-        "if (store_.PutIfAbsent(url, ToJson(packed)))",
-        "if (std::is_same_v<Record, Outcome>) return store_.Put(url, ToJson(packed)), record;\n"
-        "  if (store_.PutIfAbsent(url, ToJson(packed)))",
+        "if (store_.PutIfAbsent(url, PackedJson(record)))",
+        "if (std::is_same_v<Record, Outcome>) return store_.Put(url, PackedJson(record)), record;\n"
+        "  if (store_.PutIfAbsent(url, PackedJson(record)))",
     ),
     Bug(
         "a kept stripe that ignores the base's version",
@@ -108,7 +108,12 @@ BUGS = [
         "records-lost",
         in_fault_run=True,
     ),
-    Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
+    Bug(
+        "a job accepted but not queued",
+        "src/job/ledger.cc",
+        "  PutInQueue(plan.job_id(), IsS3",
+        "  if (false) PutInQueue(plan.job_id(), IsS3",
+    ),
     Bug(
         "scratch read without its checksums",
         "src/store/scratch.cc",

@@ -1,5 +1,6 @@
 // Lasting faults of the leader that end between two of its calls.
 #include "cluster/coordinator/small_cluster.h"
+#include "job/admission.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -31,6 +32,24 @@ TEST_F(BriefFaultsTest, ARefusalByRecordsThatTakeWritesAgainIsNotStoredAsAFailur
   };
   Submit();
   EXPECT_TRUE(CommitsWithin(60));
+}
+
+// Expected to fail: see the README. A fix makes this test fail until it asks for no ending.
+TEST_F(BriefFaultsTest, KnownIssueALeaderWithoutInputsOrAnyoneToAskStoresAFailure) {
+  world.CrashAll();
+  Prepare(job, "/out", "/in/rows");
+  Pool pool;
+  ASSERT_TRUE(Draft(
+      world.store,
+      {.job_id = job.id, .spec = job.spec, .state_url = kStateUrl, .machines = {{1, kWorkerBytes}}}, pool));
+  world.at("first").defects.unmounted = kInputsUrl;
+  world.Start("first");
+  world.timeline.RunFor(10);
+  Request request;
+  request.mutable_submit()->set_job_id(job.id);
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  request.mutable_submit()->set_min_workers(1);
+  EXPECT_EQ(Ask("first", request, 10).job().state(), JobStatus::FAILED);
 }
 
 }  // namespace
