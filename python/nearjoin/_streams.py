@@ -341,7 +341,7 @@ def _run_to_marked_end(relation: Any) -> Iterator[pa.Table]:
     has_ended = False
     for piece in _run_relation(marked):
         has_ended = len(piece) > 0 and piece[width][-1].as_py()
-        yield piece.remove_column(width).slice(0, len(piece) - has_ended)
+        yield piece.remove_column(width).rename_columns(relation.columns).slice(0, len(piece) - has_ended)
     if not has_ended:
         raise ValueError("another query of its connection has ended it", "give each thread its own cursor()")
 

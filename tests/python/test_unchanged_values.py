@@ -525,3 +525,10 @@ def test_a_readers_generator_that_is_stopped(fault, seen):
 
     with pytest.raises(seen):
         nearjoin.join(QUERIES, pa.RecordBatchReader.from_batches(make_table(BASE).schema, batches()))
+
+
+def test_a_relation_with_two_columns_of_one_name_is_refused():
+    rows = duckdb.connect().sql("SELECT 1 AS id, [1.0]::FLOAT[] AS vector").set_alias("a")
+    twice = rows.join(rows.project("id").set_alias("b"), "a.id = b.id")
+    with pytest.raises(nearjoin.Error, match="several columns"):
+        nearjoin.join(twice, rows)

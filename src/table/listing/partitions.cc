@@ -151,7 +151,7 @@ void RequireSameAsText(const std::string& column, const std::set<std::string>& t
   if (arrow::is_string(type->id()) || (IsNumber(type) && !is_ordering)) return;
   const std::string hint =
       stand_in.empty()
-          ? "write a number or a boolean without quotes, and compare the folders with no column of text"
+          ? "write a number or a boolean without quotes, and compare the folders with no text or word"
           : std::format("a folder of {} makes them all text: leave it out with a glob, or name it NULL",
                         stand_in);
   if (is_ordering && !stand_in.empty()) {

@@ -141,6 +141,7 @@ class ConditionFolders {
     bool is_untyped = false;
     bool is_folders = false;
     std::set<std::string> texts = {};  // Of those.
+    bool was_integers = false;
   };
 
   // Each is noted from both sides.
@@ -206,6 +207,7 @@ class ConditionFolders {
     for (const auto& [column, other, is_ordering, by_spelling] : comparisons_) {
       if (!column.is_folders || column.is_text() || !other.is_text()) continue;
       if (arrow::is_integer(column.field->type()->id()) && !other.is_folders) continue;
+      column.was_integers = arrow::is_integer(column.field->type()->id());
       column.field = column.field->WithType(arrow::utf8());
       has_spread = true;
     }
@@ -215,6 +217,12 @@ class ConditionFolders {
   static void RequireClear(const Comparison& comparison) {
     const auto& [column, other, is_ordering, by_spelling] = comparison;
     if (!column.is_folders) return;
+    if (column.was_integers && is_ordering) {
+      std::set<std::string> numbers = other.texts;
+      std::erase_if(numbers,
+                    [](const std::string& text) { return !table::AllSpell({text}, table::WideDecimal()); });
+      table::RequireSameAsText(column.field->name(), column.texts, numbers, true);
+    }
     if (column.is_text() && other.is_text()) {
       if (other.is_folders) RequireOneSpelling(column.field->name(), column.texts, other.texts);
       if (other.is_folders || is_ordering) {

@@ -163,6 +163,7 @@ def test_folders_of_two_tables_are_compared(join, queries, base, condition, pair
         (["1"], ["2027-01-01T09:00:00", "NaT"], "--base-where", "x = '2027-01-01 09:00:00'"),
         (["1", "2"], ["1.0", "2.0", "nan"], "--where", "base.x = query.x"),
         (["9", "10"], ["09", "10", "unknown"], "--where", "base.x = query.x"),
+        (["10"], ["9", "unknown"], "--where", "base.x > query.x"),
         (["true"], ["True", "None"], "--where", "base.x = query.x"),
         (["true"], ["True", "None"], "--match-on", "x"),
         (["2027-01-04"], ["2027-01-04 00:00:00", "NaT"], "--match-on", "x"),
