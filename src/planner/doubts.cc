@@ -30,6 +30,13 @@ bool MayHaveLostRows(const Snapshot& table) {
   return !table.has_table_version() && std::ranges::any_of(filter.columns, is_folder);
 }
 
+bool MayMixTextAndBytes(const Snapshot& table) {
+  return std::ranges::any_of(table.widened_columns(), [&](const std::string& name) {
+    return std::ranges::any_of(AttributeSchema(table)->GetAllFieldsByName(name),
+                               [](const auto& column) { return arrow::is_binary(column->type()->id()); });
+  });
+}
+
 bool HasKeyOfTextAndBytes(const Plan& plan) {
   const auto is_text = [](const Snapshot& table, int from_end) {
     const auto schema = AttributeSchema(table);
@@ -48,9 +55,10 @@ std::string DoubtAboutSnapshots(const Plan& plan) {
   if (plan.format_version() >= kFirstWithTrueComparisons) return "";
   const bool has_keys = !plan.spec().match_on().empty() || !plan.spec().differ_on().empty();
   for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
+    if (MayMixTextAndBytes(*table)) return "which could take text for bytes";
     if (MayHaveLostRows(*table)) return "whose filters could skip the wrong rows";
-    if ((has_keys || !plan.spec().where().empty()) && !table->partition_columns().empty() &&
-        !table->has_table_version())
+    if ((has_keys || !plan.spec().where().empty() || !plan.spec().distinct_on().empty()) &&
+        !table->partition_columns().empty() && !table->has_table_version())
       return "which could give the wrong type or value to folders";
   }
   if (has_keys && HasKeyOfTextAndBytes(plan)) return "which matched text with bytes";

@@ -30,7 +30,12 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   keyed.mutable_queries()->set_attribute_schema(
       table::SchemaToBytes({arrow::field("tenant", arrow::utf8())}));
   keyed.mutable_base()->set_attribute_schema(table::SchemaToBytes({arrow::field("tenant", arrow::binary())}));
-  for (Plan* plan : {&pruned, &typed, &bounded, &foldered, &keyed}) {
+  Plan grouped = plain;
+  grouped.mutable_spec()->add_distinct_on("version");
+  Plan mixed = keyed;
+  mixed.clear_spec();
+  mixed.mutable_base()->add_widened_columns("tenant");
+  for (Plan* plan : {&pruned, &typed, &bounded, &foldered, &keyed, &grouped, &mixed}) {
     EXPECT_NE(DoubtAboutSnapshots(*plan), "");
     plan->set_format_version(kBuildGeneration);
     EXPECT_EQ(DoubtAboutSnapshots(*plan), "");
