@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <arrow/type_traits.h>
+#include <arrow/util/uri.h>
 
 #include <algorithm>
 
@@ -25,7 +26,8 @@ bool MayHaveLostRows(const Snapshot& table) {
   const table::ParsedFilter filter = table::ParseFilter(table.spec().where());
   if (table.filters_rows() && (!table.pruned().empty() || MayHaveLostFiles(filter.condition))) return true;
   const auto is_folder = [&](const std::string& column) {
-    return table.files().empty() || absl::StrContainsIgnoreCase(table.files(0).url(), "/" + column + "=");
+    return table.files().empty() ||
+           absl::StrContainsIgnoreCase(arrow::util::UriUnescape(table.files(0).url()), "/" + column + "=");
   };
   return !table.has_table_version() && std::ranges::any_of(filter.columns, is_folder);
 }

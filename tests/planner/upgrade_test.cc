@@ -23,7 +23,7 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   Plan bounded = plain;
   bounded.mutable_base()->mutable_spec()->set_where("country = 'DE' AND rate < 0");
   Plan foldered = plain;
-  foldered.mutable_base()->mutable_files(0)->set_url("/base/country=DE/rows");
+  foldered.mutable_base()->mutable_files(0)->set_url("/base/c%6Funtry=DE/rows");
   Plan keyed = plain;
   keyed.mutable_spec()->add_match_on("tenant");
   keyed.mutable_queries()->clear_partition_columns();

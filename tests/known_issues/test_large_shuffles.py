@@ -1,4 +1,4 @@
-"""The bound on the shuffle, where a query never has k groups."""
+"""The bound on the shuffle, where a query gets its floor late or never."""
 
 import numpy as np
 from open_bugs import known_issue, setting_up
@@ -16,3 +16,15 @@ def test_fewer_groups_than_k_keep_the_shuffle_small(nearjoin, start_cluster, tmp
         join = [*write_inputs(tmp_path, *tables), "-k", K, "--distinct-on", "shop", "--stripe-by", "lists"]
         report = nearjoin.json(*join, "--stripes", 60, "--cluster", start_cluster(3, "--threads", 1).file)
     assert report["shuffled_candidates"] <= 12 * K * QUERIES
+
+
+@known_issue("a stripe of few chunks is no fair sample, so each visit may beat the floor", strict=False)
+def test_a_base_in_time_order_keeps_the_shuffle_small(nearjoin, tmp_path, trigger):
+    with setting_up():
+        random = np.random.default_rng(0)
+        old, new = random.normal(size=(2, 32))
+        base = np.linspace(old, new, 200_000) + random.normal(0, 0.2, (200_000, 32))
+        vectors = new + random.normal(0, 0.2, (QUERIES, 32)), base if trigger else random.permutation(base)
+        join = write_inputs(tmp_path, *map(make_table, vectors), row_group_size=1000)
+        reports = [nearjoin.json(*join, "-k", K, "--stripes", 180) for _ in range(3)]
+    assert max(report["shuffled_candidates"] for report in reports) <= 12 * K * QUERIES
