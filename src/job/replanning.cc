@@ -104,7 +104,7 @@ bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_t
     LayOutFor(next, workers);
   } catch (const Error& error) {
     if (!plan.steps().empty()) return false;  // It waits for workers like those that it was accepted for.
-    if (error.kind() != ErrorKind::kUsage) throw;
+    if (error.kind() != ErrorKind::kUsage || dynamic_cast<const TooManyTasks*>(&error) != nullptr) throw;
     throw Misfit(error.kind(), error.what(), error.hint());
   }
   Ledger(store, plan.state_url()).StoreOpened(next);

@@ -46,9 +46,9 @@ constexpr uint32_t kFirstWithWholeIndexes = 6;
 void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;
   if (tasks <= most) return;
-  throw Error(ErrorKind::kUsage,
-              std::format("the job would have {} tasks or more, and the limit is {}", tasks, most),
-              "leave out --block-rows and --passes, raise --memory, or split the queries");
+  throw TooManyTasks(ErrorKind::kUsage,
+                     std::format("the job would have {} tasks or more, and the limit is {}", tasks, most),
+                     "leave out --block-rows and --passes, raise --memory, or split the queries");
 }
 
 // A term with arithmetic takes no more than a column of ranks.

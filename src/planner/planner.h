@@ -41,6 +41,11 @@ bool CanRunOn(const Plan& plan, std::span<const Machine> machines);
 // Throws kUsage as LayOut would, given only the sizes of the inputs.
 void RequireFit(const Plan& plan);
 
+// Unlike a lack of room, this is no reason to wait for more workers.
+struct TooManyTasks : Error {
+  using Error::Error;
+};
+
 // Adds the layout and the steps to a plan that has its inputs and its fleet. Throws kUsage if it does not
 // fit.
 void LayOut(Plan& plan);

@@ -152,3 +152,13 @@ def test_one_process_opens_very_many_files_within_its_memory(nearjoin, tmp_path)
     error = run_within(nearjoin, 130, *join, code=USAGE).stderr
     assert re.search(r"it needs \d+ MiB for its lists of files, and has \d+ MiB", error)
     run_within(nearjoin, 230, *join)
+
+
+def test_a_job_with_too_many_tasks_waits_for_no_workers(nearjoin, start_cluster, tmp_path):
+    sizes = ["--query-rows", "300k", "--base-rows", "300k", "--dims", 8, "--rows-per-file", 5000]
+    nearjoin.run("generate", "--out", tmp_path, *sizes)
+    cluster = start_cluster(2, "--threads", 1, "--memory", "1G")
+    cluster.kill(cluster.workers[0])
+    job = ["--queries", tmp_path / "queries", "--base", tmp_path / "base", "--block-rows", 1, "--passes", 40]
+    run = nearjoin.run("join", *job, "--out", tmp_path / "out", "--cluster", cluster.file, code=USAGE)
+    assert "tasks or more, and the limit is" in run.stderr

@@ -237,3 +237,22 @@ def test_a_plan_may_land_after_its_twin_has_ended(nearjoin, minio, bucket, join)
         nearjoin.run(*command, env=env, code=SUPERSEDED)
     assert twins[0].returncode == 0
     assert rows_at(minio, f"{bucket}/out.parquet") == EXPECTED
+
+
+@pytest.mark.parametrize("after", [0, 1], ids=["if-match", "if-none-match"])
+def test_an_empty_answer_to_a_probe_is_no_verdict_on_the_server(nearjoin, minio, bucket, tmp_path, after):
+    rows, spoiled = make_table(np.random.default_rng(0).normal(size=(3000, 4))), []
+    write_inputs(tmp_path, rows, rows)
+    tables = ["--queries", tmp_path / "queries.parquet", "--base", tmp_path / "base.parquet"]
+
+    def say_nothing(exchange):
+        spoiled.append(exchange.path)
+        exchange.answer(200, {}, b"")
+
+    behaviour = spoiling(
+        lambda command, path: command == "POST" and "uploadId" in path, say_nothing, 1, after
+    )
+    with s3_front(minio, behaviour) as env:
+        nearjoin.run("join", *tables, "-k", 800, "--out", f"{bucket}/out.parquet", env=env)
+    assert ".probe" in spoiled[0]
+    nearjoin.run("verify", *tables, "-k", 800, "--out", f"{bucket}/out.parquet", env=minio.env)
