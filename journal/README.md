@@ -70,6 +70,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Checksums: a chain from the footer to each page](checksums.md)
 - [What proves each deletion and each ending](deletions-and-endings.md)
 - [What the checks cost](cost-of-the-checks.md)
+- [Leads that nobody has followed](open-leads.md)
 - [Holding an index to its base's rows](index-row-sums.md)
 
 ## The store

@@ -8,7 +8,7 @@
 | The hint `--vector-column` also switched the base's column | It was narrowed only if a column had been named | It always names the one table's option | `test_the_hint_for_an_unclear_vector_leaves_the_other_table_alone` |
 | A key with 11,000 valid rows of 110,000 was approximated | Keys were counted without their vectors | Under `--invalid skip`, the sample has whole rows | `test_a_key_that_is_small_without_its_skipped_rows_is_answered_exactly` |
 
-**Cost.** With `--approx --match-on --invalid skip`, planning reads the vectors of 64 stretches.
+**Cost.** With `--approx --match-on --invalid skip`, planning reads the vectors of 64 stretches. One join of a compressed Arrow file took 21 s for 5.
 
 **Remainders.** The share of skipped rows is only sampled, since an exact count would have the leader read the whole base.
 S3 keys that are limited to one Delta partition get the same denial for the table's log as keys that are limited to a plain folder, which must work.

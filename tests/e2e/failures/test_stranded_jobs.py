@@ -329,9 +329,18 @@ def test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_delete
     assert status_of(cluster)["state"] == "cancelled"
 
 
-@pytest.mark.parametrize("name", ["table", "file.parquet"])
+@pytest.mark.parametrize(
+    ("name", "leaves_a_folder"),
+    [
+        ("table", True),
+        ("file.parquet", True),
+        pytest.param(
+            "table", False, marks=pytest.mark.xfail(reason="it looks like a deleted output", strict=False)
+        ),
+    ],
+)
 def test_a_restored_job_is_not_cancelled_while_its_share_is_away(
-    nearjoin, start_cluster, small_tables, tmp_path, name
+    nearjoin, start_cluster, small_tables, tmp_path, name, leaves_a_folder
 ):
     share, state = tmp_path / "share", tmp_path / "state"
     cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
@@ -348,7 +357,8 @@ def test_a_restored_job_is_not_cancelled_while_its_share_is_away(
     shutil.rmtree(state)
     (tmp_path / "backup").rename(state)
     share.rename(tmp_path / "away")
-    share.mkdir()
+    if leaves_a_folder:
+        share.mkdir()
     cluster.restart(leader)
     cancel = nearjoin.start("cancel", "night", *client)
     with pytest.raises(subprocess.TimeoutExpired):
