@@ -14,3 +14,8 @@
 `test_under_churn_the_sample_and_short_blocks_are_stored[approx]` failed once in CI. Under churn, a waypoint is due after 0.1 s of scoring.
 On a fast CPU the median tile took 0.03 s, so a whole job stored only two waypoints, each for a moment. The test now pauses the workers
 for 0.15 s, which makes a tile long enough on any CPU. `TrailTest` holds the rule itself, with a scripted clock.
+
+## Calls that a bucket swallows
+
+`ABucketThatSwallowsCallsTakesFewThreadsAndHoldsUpNoOther` allowed 100 threads, but the rule allows them by the time that has passed. At a load of 800 the loop took
+199 s and used 247, which is within the rule. The test now holds the count to the rule for the time that it took, which is 33 for one second.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <future>
 #include <thread>
 
@@ -52,12 +53,14 @@ TEST_F(DeadlineTest, AStoreThatIsAlwaysLateIsWaitedForInTheEnd) {
 TEST_F(DeadlineTest, ABucketThatSwallowsCallsTakesFewThreadsAndHoldsUpNoOther) {
   SetDeadlines(Deadlines::kOnAll, 0.05);
   const auto swallowed = std::make_shared<std::atomic<int>>();
+  const double began = deadline::Now();
   for (int call = 0; call < 1000; ++call) {
     EXPECT_THROW(
         WithDeadline(std::format("s3://silent/{}", call), [=, woken = woken] { ++*swallowed, woken.wait(); }),
         Error);
   }
-  EXPECT_LT(*swallowed, 100);
+  // After 16 calls, the n-th waits n twentieths of a deadline.
+  EXPECT_LE(*swallowed, 1 + std::sqrt(16 * 16 + 40 * (deadline::Now() - began) / 0.05));
   SetDeadlines(Deadlines::kOnAll);
   EXPECT_EQ(WithDeadline("s3://sound/file", [] { return 7; }), 7);
   wake.set_value();
