@@ -126,9 +126,13 @@ std::shared_ptr<arrow::DataType> WithDoubles(const arrow::DataType& type) {
   return arrow::list(type.field(0)->WithType(WithDoubles(*type.field(0)->type())));
 }
 
-// Arrow's cast rounds to single precision without an error.
+// Without an error, Arrow's cast rounds to single precision, and lets a decimal wrap as its scale grows.
 arrow::Result<std::shared_ptr<arrow::Array>> CastExactly(const arrow::Array& values,
                                                          const std::shared_ptr<arrow::DataType>& type) {
+  if (arrow::is_decimal(InnermostOf(*type)) && arrow::is_decimal(InnermostOf(*values.type()))) {
+    ARROW_ASSIGN_OR_RAISE(const auto wide, CastValues(values, WithWidestDecimals(type)));
+    return CastValues(*wide, type);
+  }
   if (InnermostOf(*type) != arrow::Type::FLOAT || InnermostOf(*values.type()) == arrow::Type::FLOAT)
     return CastValues(values, type);
   ARROW_ASSIGN_OR_RAISE(const auto doubles, CastValues(values, WithDoubles(*type)));

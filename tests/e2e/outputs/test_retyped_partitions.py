@@ -300,6 +300,7 @@ def test_a_first_partition_that_cannot_be_converted_leaves_nothing(
         (pa.array([1.5], pa.float32()), 0.25, [0.1, 1e300, 2**24 + 1]),
         (pa.array([[1.5]], pa.list_(pa.float32())), [0.25, None], [[0.1]]),
         ([Decimal("19.99")], Decimal("1.250"), [Decimal("1.255")]),
+        (pa.array([Decimal(1)], pa.decimal128(38, 18)), Decimal(2), [Decimal(1234567890123456789012345)]),
         ([1], np.float16(3), [np.float16(2.5)]),
         (pa.array([1.5], pa.float32()), np.float16(0.25), [np.uint64(2**64 - 1)]),
         ([1], Decimal("2.00"), [Decimal("2.01"), Decimal(f"{2**64}.0")]),
