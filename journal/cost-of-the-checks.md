@@ -20,3 +20,21 @@ Each job's digest was the same in all six runs.
 
 Runs of one program differ by up to a fifth, so only a larger cost would be sure to show. A repeated job on a cluster may well be slower, since it now waits
 for its own findings before it trusts kept stripes. S3 and Python were not timed.
+
+## With the deadlines and the bounds on memory
+
+`2475b0b` and `d3cac057` ran in the same way on a busier host, and each worker had a `--cache` of 2 GiB. The digests were equal again.
+
+| Job | Seconds before | After | Ratio of medians |
+|---|---|---|---|
+| EXACT | 11.88, 10.39, 10.36 | 10.32, 10.11, 9.80 | 0.97 |
+| APPROX | 2.75, 2.62, 2.59 | 2.81, 2.64, 2.69 | 1.02 |
+| An index build | 3.94, 3.94, 3.83 | 4.05, 4.02, 4.15 | 1.03 |
+| APPROX through it | 2.37, 2.39, 2.38 | 2.35, 2.33, 2.30 | 0.98 |
+| EXACT on the cluster | 11.73, 10.29, 11.09 | 11.13, 10.98, 10.62 | 0.99 |
+| The same again | 8.36, 7.64, 8.40 | 8.20, 8.06, 8.12 | 0.97 |
+| APPROX on the cluster | 3.51, 3.39, 3.73 | 3.47, 3.55, 3.24 | 0.99 |
+| Through the index there | 2.24, 2.28, 2.60 | 2.25, 2.09, 2.19 | 0.96 |
+| The same after a restart | 2.10, 1.92, 2.21 | 2.17, 2.22, 2.07 | 1.03 |
+
+Only the index build was slower in every run. Deleted rows, compressed Arrow and uploads were not timed.
