@@ -21,7 +21,6 @@ Independent tests and the simulator gave these. None has been shown twice on the
 - The vector column is not found by its type if the first file has only nulls in it.
 - A column of only nulls that is named as its folder, or a folder column of only nulls beside text, is refused.
 - `verify` in steps refuses position ids with 40 query files.
-- Python refuses rows of integers beside floats even under `float32`.
 
 **Memory**
 

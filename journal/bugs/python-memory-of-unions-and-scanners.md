@@ -14,7 +14,8 @@ its maker set it to, which by default has no bound.
 made again. `take` could read it in ranges, but by many scans, which [need not agree](lance-was-read-in-pages.md).
 One that is made with `batch_readahead=0, fragment_readahead=0, use_threads=False` and without `pre_buffer` took 100 MB.
 No other way to read it helps: for 512 MB, `to_reader`, `to_batches` and `scan_batches` took 1,133, 1,175 and 1,072 MB, and 940 MB with
-one thread in each of Arrow's pools.
+one thread in each of Arrow's pools. Nor does the back pressure of `write_dataset` reach it: on another such table, the process peaked
+at 1,946 MiB that way, and at 2,008 with `to_reader`.
 
 A Lance scanner does keep its settings and its dataset, so we tried making it again. But `update` and `delete` move that
 dataset to a new version in place, and the scanner does not show its own. The new one gave the ids 11 and 12 where the user's gave

@@ -1,6 +1,5 @@
 """Reads other libraries' tables a piece at a time, so that one larger than memory can be handed over."""
 
-import itertools
 import os
 import re
 import sys
@@ -101,9 +100,10 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     """
     if is_instance(table, "polars", "LazyFrame"):
         return _scan_polars(_with_arrow_types(table, options))
-    is_of_frames = isinstance(table, Iterator) and type(table).__module__.startswith("polars.")
-    if is_of_frames and (first := next(pieces := _read_frames(table, options), None)) is not None:
-        return itertools.chain([first], pieces)
+    if isinstance(table, Iterator) and type(table).__module__.startswith("polars."):
+        raise ValueError(
+            "collect_batches() ends early, with no error, if polars panics", "pass the lazy frame"
+        )
     if is_instance(table, "polars", "DataFrame"):
         table = _with_arrow_types(table, options)
     elif is_instance(table, "polars", "Series"):
@@ -134,6 +134,8 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     except pa.ArrowInvalid:  # It is one column, and no table.
         vectors = pa.table({"vector": pa.chunked_array(table)})
         return _in_pieces(vectors.schema, vectors.to_batches())
+    except OSError as error:
+        raise ValueError(*error.args) from error
     return _in_pieces(reader.schema, reader)
 
 
@@ -344,11 +346,6 @@ def _run_to_marked_end(relation: Any) -> Iterator[pa.Table]:
         yield piece.remove_column(width).rename_columns(relation.columns).slice(0, len(piece) - has_ended)
     if not has_ended:
         raise ValueError("another query of its connection has ended it", "give each thread its own cursor()")
-
-
-def _read_frames(frames: Iterator[Any], options: str) -> Iterator[pa.Table]:
-    """Their Arrow stream does not show that a column holds objects."""
-    return (pa.table(_with_arrow_types(frame, options)) for frame in frames)
 
 
 def _sink_polars(frame: Any) -> Iterator[pa.RecordBatch]:

@@ -2,11 +2,13 @@
 
 import datetime
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
+import arro3.core
 import duckdb
 import lance
 import numpy as np
@@ -360,9 +362,15 @@ def test_a_row_of_floats_makes_no_numbers_of_bfloat16(form):
     assert nearjoin.join(form([*QUERIES.tolist(), [0] * dims]), halves, vector_type="bfloat16")
 
 
-@pytest.mark.parametrize("form", [pl.Series, lambda rows: rows.to_frame("vector").lazy().collect_batches()])
-def test_a_polars_series_of_objects_is_refused(form):
-    rows = form(pl.Series(list(np.ones((3, 4), np.uint8)), dtype=pl.Object))
+@pytest.mark.parametrize("form", [list, pd.Series])
+def test_whole_numbers_beside_floats_are_numbers_if_no_list_is_packed(form):
+    base = pa.array([row.tobytes() for row in np.eye(2, dtype=np.float32)])
+    result = nearjoin.join(form([[0, 1], [0.5, 0.25]]), base, 1, vector_type="float32")
+    assert result.to_numpy().base_ids.tolist() == [[1], [0]]
+
+
+def test_a_polars_series_of_objects_is_refused():
+    rows = pl.Series(list(np.ones((3, 4), np.uint8)), dtype=pl.Object)
     with pytest.raises(nearjoin.InputError, match="holds Python objects"):
         nearjoin.join(rows, rows, vector_type="bits", metric="hamming")
 
@@ -395,8 +403,7 @@ def test_a_stream_that_has_ended_is_no_empty_table(name):
 def test_other_kinds_of_spent_stream_are_told_from_empty_tables():
     pairs = pa.table({"query_id": [0], "base_id": [0]})
     (reader := pairs.to_reader()).read_all()
-    pa.table(batches := pl.from_arrow(pairs).lazy().collect_batches())
-    for spent in batches, ds.Scanner.from_batches(reader):
+    for spent in arro3.core.RecordBatchReader.from_arrow(pairs[:0]), ds.Scanner.from_batches(reader):
         with pytest.raises(nearjoin.InputError, match="the stream of exclude gave no rows"):
             nearjoin.join(QUERIES, BASE, exclude=spent)
     none = pairs[:0]
@@ -404,9 +411,20 @@ def test_other_kinds_of_spent_stream_are_told_from_empty_tables():
         assert_nearest(nearjoin.join(QUERIES, BASE, exclude=empty))
 
 
+class OtherLibrarysStream(Iterator):
+    def __init__(self, reader):
+        self.reader = reader
+
+    def __next__(self):
+        return next(self.reader)
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        return self.reader.__arrow_c_stream__(requested_schema)
+
+
 ONE_SHOT = {
     "reader": lambda rows: rows.to_reader(100),
-    "polars": lambda rows: pl.from_arrow(rows).lazy().collect_batches(chunk_size=100),
+    "other": lambda rows: OtherLibrarysStream(rows.to_reader(100)),
     "relation": lambda rows: duckdb.from_arrow(rows.to_reader(100)),
 }
 
@@ -426,6 +444,13 @@ def test_a_retry_joins_no_rest_of_a_stream(kind, monkeypatch):
         patch.setattr(pa.ipc.RecordBatchFileWriter, "write_table", Mock(side_effect=KeyboardInterrupt))
         nearjoin.join(QUERIES, base)
     with pytest.raises(nearjoin.InputError, match="has been read before"):
+        nearjoin.join(QUERIES, base)
+
+
+def test_a_stream_that_says_it_is_closed_is_bad_input():
+    base = arro3.core.RecordBatchReader.from_arrow(make_table(BASE))  # As deltalake's queries give.
+    assert_nearest(nearjoin.join(QUERIES, base))
+    with pytest.raises(nearjoin.InputError, match=r"base cannot be read: .*closed"):
         nearjoin.join(QUERIES, base)
 
 
@@ -452,12 +477,7 @@ def test_the_hint_for_a_list_of_bytes_works():
     assert_nearest(nearjoin.join(pa.array(rows), BASE, vector_type="float32"))
 
 
-HIDES_PANIC = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it ends like a whole one")
-
-
-@pytest.mark.parametrize(
-    "form", [pl.LazyFrame.lazy, pytest.param(pl.LazyFrame.collect_batches, marks=HIDES_PANIC)]
-)
+@pytest.mark.parametrize("form", [pl.LazyFrame.lazy, pl.LazyFrame.collect_batches])
 def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path, form):
     days = pa.array([0] * 49_999 + [2**31 - 1], pa.date32())
     pl.from_arrow(make_table(np.ones((len(days), 2), np.float32), day=days)).write_parquet(
