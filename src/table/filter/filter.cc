@@ -56,8 +56,14 @@ void AddFacts(const arrow::Field& field, const ValueBounds& bounds, bool may_pas
   add("less_equal", *greatest);
 }
 
+struct Guarantee {
+  Expression of_all;
+  Expression but_for_nan;
+};
+
 // Arrow gets one comparison at a time. It would turn a series into a chain, and recurse once for each part.
-bool MayHold(const Expression& condition, bool is_negated, const Expression& guarantee,
+// Each is judged alone, so a narrower filter rules out at least the same files, which indexes rely on.
+bool MayHold(const Expression& condition, bool is_negated, const Guarantee& guarantee,
              const arrow::Schema& schema) {
   const Expression::Call* call = condition.call();
   const std::string_view function = call != nullptr ? call->function_name : std::string_view();
@@ -69,9 +75,12 @@ bool MayHold(const Expression& condition, bool is_negated, const Expression& gua
     return (function == "and_kleene") != is_negated ? std::ranges::all_of(call->arguments, may_hold)
                                                     : std::ranges::any_of(call->arguments, may_hold);
   }
+  // NaN is unequal to everything, and fails every other comparison.
+  const bool holds_for_nan = is_negated != (function == "not_equal");
   // Arrow fails on a bound that the other side's type would round.
-  const auto simplified = compute::SimplifyWithGuarantee(
-      is_negated ? Unwrap(compute::not_(condition).Bind(schema)) : condition, guarantee);
+  const auto simplified =
+      compute::SimplifyWithGuarantee(is_negated ? Unwrap(compute::not_(condition).Bind(schema)) : condition,
+                                     holds_for_nan ? guarantee.of_all : guarantee.but_for_nan);
   return !simplified.ok() || simplified->IsSatisfiable();
 }
 
@@ -135,10 +144,16 @@ std::shared_ptr<arrow::BooleanArray> Filter::Evaluate(const arrow::ArrayVector& 
 }
 
 bool Filter::MayPass(std::span<const ValueBounds> bounds) const {
-  std::vector<Expression> facts;
-  for (size_t i = 0; i < bounds.size(); ++i) AddFacts(*schema_->field(i), bounds[i], may_pass_nan_, facts);
-  const Expression guarantee = Unwrap(compute::and_(facts).Bind(*schema_));
-  return MayHold(expression_, /*is_negated=*/false, guarantee, *schema_);
+  const auto guarantee = [&](bool may_pass_nan) {
+    std::vector<Expression> facts;
+    for (size_t i = 0; i < bounds.size(); ++i) AddFacts(*schema_->field(i), bounds[i], may_pass_nan, facts);
+    return Unwrap(compute::and_(facts).Bind(*schema_));
+  };
+  const bool has_floats = std::ranges::any_of(
+      schema_->fields(), [](const auto& field) { return arrow::is_floating(*field->type()); });
+  const Expression of_all = guarantee(true);
+  return MayHold(expression_, /*is_negated=*/false, {of_all, has_floats ? guarantee(false) : of_all},
+                 *schema_);
 }
 
 // `is_negated` is true under an odd number of NOTs, where a row passes by making the condition false.
@@ -210,7 +225,6 @@ Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_neg
       column = compute::call("cast", {column}, compute::CastOptions::Safe(wider));
       items = Unwrap(compute::Cast(items, wider));
     }
-    may_pass_nan_ |= is_negated;
     // Outside a NOT, false serves as well as null, and lets Arrow rule out row groups that hold nulls.
     using Options = compute::SetLookupOptions;
     parts.push_back(
@@ -227,8 +241,6 @@ Expression Filter::TranslateComparison(const Operand& left, const std::string& c
   };
   if (IsUnknown(left) || IsUnknown(right)) return counted(compute::literal(!is_negated));
   if (IsNull(left) || IsNull(right)) return counted(Null());
-  // NaN is unequal to everything, and fails every other comparison.
-  may_pass_nan_ |= is_negated != (comparison == "not_equal");
   return counted(Compare({left, TypeOf(left)}, comparison, {right, TypeOf(right)}));
 }
 

@@ -45,7 +45,6 @@ class Filter {
   std::vector<TypePtr> types_;
   std::shared_ptr<arrow::Schema> schema_;
   uint64_t largest_set_bytes_ = 0;
-  bool may_pass_nan_ = false;
   arrow::compute::Expression expression_;
 };
 

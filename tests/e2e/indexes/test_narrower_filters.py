@@ -78,6 +78,19 @@ def test_a_wider_filter_or_another_column_takes_another_index(work, wanted):
     assert index != work.index
 
 
+@pytest.mark.parametrize(
+    ("term", "passes"),
+    [("tag <> 1", TAG != 1), ("lang NOT IN ('en')", LANG == "de"), ("NOT price = 3", ID != 3)],
+)
+def test_a_negation_brings_back_no_file_that_the_index_has_ruled_out(work, term, passes):
+    base = BASE.drop_columns("price").append_column("price", pa.array(np.float64(NUMBERS)))
+    add_thirds(work, base)
+    work.build(*CARRIED, "--base-where", "price < 700")
+    options = ["--base-where", f"price < 700 AND {term}"]
+    assert_joins_give(work, base.slice(0, 700).filter(passes), *options)
+    assert_rows_come_from_the_index(work, *options)
+
+
 def test_ids_stay_positions_in_the_whole_table(work):
     add_thirds(work, BASE.rename_columns({"id": "number"}))
     work.build("--row-ids", "--base-columns", "number")
