@@ -14,6 +14,4 @@ in place of that line, and the SDK's own parser reads the copy. If the setting t
 | Refusing any mention | Many files have Amazon in one profile, and MinIO in another |
 | Comparing the mentions with the endpoints that the SDK read | By count, it refuses a profile with one for `s3` and one for `s3api`. By value, another profile with the same URL hides a lost one |
 
-**Limit.** An endpoint in a `services` section that no profile uses is refused too.
-
 **Tests.** `tests/e2e/s3/test_aws_files.py`, which sends no request even if the guard fails.

@@ -28,6 +28,11 @@ Error DoubtError(const std::string& cause, const std::string& remedy) {
           std::format("{}. Or set AWS_ENDPOINT_URL, or {}=true for Amazon's S3", remedy, kIgnoreVariable)};
 }
 
+Error UnreadError(int line, const std::string& path, const std::string& remedy) {
+  return DoubtError(std::format("the AWS SDK does not read the endpoint on line {} of {}", line, path),
+                    remedy);
+}
+
 bool MentionsEndpoint(std::string_view line) {
   line = absl::StripLeadingAsciiWhitespace(line);
   return !line.starts_with('#') && !line.starts_with(';') &&
@@ -50,13 +55,16 @@ struct StrippedFile {
     std::string indent;
     bool follows_lone_cr = false;  // To the AWS tools that ends a line too.
     std::string services;          // The name of its section, if that is one of services.
+    std::string service;           // The key that it is nested in, if any.
+    std::string url;
   };
 
   explicit StrippedFile(const std::string& path) {
     std::ifstream file(path);
     std::string line;
     bool has_lone_cr = false;
-    std::string services;
+    std::string services, service;
+    ptrdiff_t service_indent = 0;
     for (int number = 1; std::getline(file, line); ++number) {
       const std::vector<std::string> pieces = absl::StrSplit(line, '\r', absl::SkipEmpty());
       has_lone_cr |= pieces.size() > 1;
@@ -70,9 +78,18 @@ struct StrippedFile {
         named_services += line.substr(key + std::string_view("services").size());
       }
       if (HidesService(line)) unread_line = number;
+      static const std::regex kSetting(R"(^([ \t]*)([\w-]+)\s*[=:]\s*([^\s#;]{0,2000}))");
+      std::smatch setting;
+      if (std::regex_search(line, setting, kSetting) &&
+          (service.empty() || setting.length(1) <= service_indent)) {
+        service = setting.length(3) == 0 ? absl::AsciiStrToLower(setting.str(2)) : "";
+        service_indent = setting.length(1);
+      } else if (absl::StripLeadingAsciiWhitespace(line).starts_with('[')) {
+        service.clear();
+      }
       if (std::ranges::any_of(pieces, MentionsEndpoint)) {
-        mentions.push_back(
-            {number, text.size(), line.substr(0, line.find_first_not_of(" \t")), has_lone_cr, services});
+        mentions.push_back({number, text.size(), line.substr(0, line.find_first_not_of(" \t")), has_lone_cr,
+                            services, service, setting.str(3)});
       } else {
         text += line + '\n';
       }
@@ -135,8 +152,8 @@ void RequireNoneIsLost(const std::string& path, bool is_config, const std::strin
     if (!mention.follows_lone_cr &&
         (file.IsUnused(mention) || IsMarkElsewhere(file.Marked(mention), is_config, own)))
       continue;
-    throw DoubtError(
-        std::format("the AWS SDK does not read the endpoint on line {} of {}", mention.line, path),
+    throw UnreadError(
+        mention.line, path,
         "write it as 'endpoint_url = URL' in the config file's profile, with LF line ends and no stray line");
   }
   if (file.unread_line > 0) {
@@ -147,8 +164,6 @@ void RequireNoneIsLost(const std::string& path, bool is_config, const std::strin
 
 // The other AWS tools prefer the credentials file, and the SDK the config file.
 void RequireNoRival(const std::string& endpoint, const std::string& profile) {
-  const auto is_set = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
-  if (is_set("AWS_ENDPOINT_URL") || is_set("AWS_ENDPOINT_URL_S3")) return;
   const std::string rival = Aws::Config::GetCachedCredentialsProfile(profile).GetValue("endpoint_url");
   if (rival.empty() || rival == endpoint) return;
   throw Error(
@@ -157,18 +172,67 @@ void RequireNoRival(const std::string& endpoint, const std::string& profile) {
       "remove the one in the credentials file, or set AWS_ENDPOINT_URL");
 }
 
+// The SDK passes over services that it cannot find, and looks for their name only in the config file.
+void RequireServicesAreFound(const std::string& path, const std::string& own) {
+  const auto profile = Aws::Config::GetCachedConfigProfile(own);
+  std::string name = Aws::Config::GetCachedCredentialsProfile(own).GetValue("services");
+  if (name.empty()) name = profile.GetValue("services");
+  const auto found = profile.GetServices();
+  if (name.empty() || (name == found.GetServiceBlockName() && !found.GetEndpoints().empty())) return;
+  for (const StrippedFile file(path); const auto& mention : file.mentions) {
+    if (mention.service != "s3" || (mention.services != name && !file.IsUnused(mention))) continue;
+    throw UnreadError(
+        mention.line, path,
+        "name its section in the config file's profile, and begin its block with 'endpoint_url = URL'");
+  }
+}
+
+// The SDK takes any service's nested endpoint for its profile's, and reads only a block's first line.
+void RequireMeantForS3(const std::string& endpoint, const std::string& path, const std::string& own) {
+  const StrippedFile file(path);
+  const std::string services = Aws::Config::GetCachedConfigValue(own, "services");
+  int misread_line = 0;
+  bool is_meant = false;
+  for (const auto& mention : file.mentions) {
+    if (!services.empty() && mention.services == services && mention.service == "s3") {
+      is_meant = mention.url == endpoint;
+      misread_line = mention.line;
+      break;
+    }
+    if (mention.url != endpoint || file.IsUnused(mention) ||
+        IsMarkElsewhere(file.Marked(mention), /*is_config=*/true, own))
+      continue;
+    is_meant |= mention.service.empty() || mention.service == "s3" || mention.service == "s3api";
+    misread_line = mention.line;
+  }
+  if (is_meant || misread_line == 0) return;
+  throw Error(ErrorKind::kInput,
+              std::format("the AWS SDK misreads line {} of {}, so requests would go to another server",
+                          misread_line, path),
+              "give each service a block that begins with its endpoint, in a section of services. Or set "
+              "AWS_ENDPOINT_URL");
+}
+
 }  // namespace
 
 std::string FindS3Endpoint(const std::string& profile) {
   std::string endpoint = Aws::Config::EndpointResolver::EndpointSource("s3", profile);
-  if (endpoint.empty() && !absl::EqualsIgnoreCase(Aws::Environment::GetEnv(kIgnoreVariable), "true") &&
-      !absl::EqualsIgnoreCase(Aws::Config::GetCachedConfigValue(profile, "ignore_configured_endpoint_urls"),
-                              "true")) {
-    RequireNoneIsLost(Aws::Auth::GetConfigProfileFilename(), /*is_config=*/true, profile);
+  const auto is_set = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
+  if (is_set("AWS_ENDPOINT_URL") || is_set("AWS_ENDPOINT_URL_S3") ||
+      absl::EqualsIgnoreCase(Aws::Environment::GetEnv(kIgnoreVariable), "true") ||
+      absl::EqualsIgnoreCase(Aws::Config::GetCachedConfigValue(profile, "ignore_configured_endpoint_urls"),
+                             "true"))
+    return endpoint;
+  const std::string config = Aws::Auth::GetConfigProfileFilename();
+  if (endpoint.empty()) {
+    RequireNoneIsLost(config, /*is_config=*/true, profile);
     RequireNoneIsLost(Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
                       /*is_config=*/false, profile);
+  } else {
+    RequireNoRival(endpoint, profile);
+    RequireMeantForS3(endpoint, config, profile);
   }
-  if (!endpoint.empty()) RequireNoRival(endpoint, profile);
+  RequireServicesAreFound(config, profile);
   return endpoint;
 }
 

@@ -103,3 +103,40 @@ def test_two_files_must_name_the_same_endpoint(settings):
     assert URL in settings(config=ours, credentials=ours).stdout
     assert "different endpoints" in settings(config=ours, credentials=rival, code=INPUT).stderr
     assert URL in settings(config=ours, credentials=rival, AWS_ENDPOINT_URL=URL).stdout
+
+
+OURS, THEIRS = f"endpoint_url = {URL}\n", f"endpoint_url = {URL}1\n"
+WITH_SERVICES = f"[default]\n{THEIRS}services = s\n[services s]\ns3 =\n"
+
+
+@pytest.mark.parametrize(
+    ("config", "credentials", "line"),
+    [
+        (f"{WITH_SERVICES} addressing_style = path\n {OURS}", "", 7),
+        (f"[default]\n{OURS}iam =\n {THEIRS}", "", 4),
+        (f"[default]\ns3 =\n {OURS}iam =\n a = b\n {THEIRS}[profile other]\n{THEIRS}", "", 6),
+        (f"[default]\n[services s]\ns3 =\n {OURS}", "[default]\nservices = s\n", 4),
+        (f"[default]\n{THEIRS}[services s]\ns3 =\n {OURS}", "[default]\nservices = s\n", 5),
+        (f"[default]\nservices = mino\n[services minio]\ns3 =\n {OURS}", "", 5),
+    ],
+)
+def test_no_other_server_takes_the_place_of_the_one_for_s3(settings, config, credentials, line):
+    assert f"line {line} of" in settings(config, credentials, code=INPUT).stderr
+    assert f'"{URL}"' in settings(config, credentials, AWS_ENDPOINT_URL=URL).stdout
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        f"{WITH_SERVICES} {OURS} addressing_style = path\n",
+        f"[default]\n{OURS}iam =\n {OURS}",
+        f"[default]\n iam =\n  {THEIRS} {OURS}",
+        f"[default]\ncli_pager =\n{OURS}",
+        f"[profile other]\niam =\n[default]\n {OURS}",
+        f"[default]\ns3api =\n {OURS}",
+        f"[default]\n{OURS}services = s\n[services s]\nsqs =\n {THEIRS}[services t]\ns3 =\n {THEIRS}",
+    ],
+)
+def test_other_endpoints_may_stand_beside_the_one_for_s3(settings, config):
+    assert f'"{URL}"' in settings(config).stdout
+    assert f'"{URL}"' in settings(config.replace("\n", "\r\n")).stdout
