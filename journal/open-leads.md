@@ -10,9 +10,7 @@ Independent tests and the simulator gave these. None has been shown twice on the
 - A `wait` that races with the expiry of records may queue an ended job again.
 - A retry may lose its turn if it spells the list of coordinators otherwise.
 - `clean --retention 0s` may fail a commit that is copying another tool's file.
-- `status` has shown an ended job as running, for one poll.
 - Seeds 55764 and 91662, both with a slow store, do not end in time.
-- In seed 42251, a refusal came 1.06 s after its fault had ended, where the judge allows 1 s.
 
 **Inputs and results**
 

@@ -11,7 +11,7 @@ although a standby had the mount.
 inputs does not count. Two coordinators that disagree cannot tell which is right, so the client is told to try again
 until a worker settles it.
 
-Workers that are up and give no answer still count as consent. Asking the standbys then too was tried, and undone: a
+Workers that are up and give no answer counted as consent until [a later fix](accepted-under-a-mount-point.md). Asking the standbys then too was tried, and undone: a
 paused worker beside a standby without the mount got sound jobs refused.
 
 **Test.** `NoWorkerYetTest`.

@@ -9,4 +9,4 @@
 
 **Cost.** A few looks for such a cancel.
 
-**Remainder.** A share whose mount point goes with it, beside others that stay, looks just like a deleted output.
+**Remainder.** A share whose mount point goes with it, beside others that stay, looks just like a deleted output. [A later fix](restore-or-restart.md) tells them apart.

@@ -10,6 +10,7 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/opening.h"
+#include "job/origin.h"
 #include "job/output.h"
 #include "job/output_guards.h"
 #include "job/replanning.h"
@@ -336,9 +337,28 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   const bool is_new = accepted.run_id() == draft.run_id();
   if (!is_new) Discard(store, draft, store_pool);
   RequireNotForgotten(store, accepted);
-  if (is_new) return {.plan = std::move(accepted), .is_new = true};
+  if (is_new) {
+    NoteOrigin(store, accepted);
+    return {.plan = std::move(accepted), .is_new = true};
+  }
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
+}
+
+bool HoldsAResult(const Plan& draft) {
+  return draft.pinned_version() >= (draft.spec().single_file() || draft.spec().has_iceberg() ? 1 : 0);
+}
+
+void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool) {
+  const Origin origin(store, plan);
+  if (HoldsAResult(plan) || !origin.has_same_records() || !origin.IsCoveredByShare())
+    throw UnseenOutputError(plan);
+  const auto output = OpenOutput(store, plan, store_pool);
+  output->Pin();
+  KeepTurn(store, plan, plan);
+  RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
+  output->Prepare();
+  NoteOrigin(store, plan);
 }
 
 // A clean-up would take the draft's folder for that of a job that never ends.

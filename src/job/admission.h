@@ -51,6 +51,12 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat = false);
 void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
+// Workers have written to such an output, so it is no bare mount point.
+bool HoldsAResult(const Plan& draft);
+// For an undecided job whose marker nobody finds. Writes that again if the output's share was mounted only
+// after the job was accepted, and otherwise throws why the job fails.
+void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool);
+
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
 // acceptance comes first, this returns that job.
 Admission Forestall(Store& store, const Submission& submission);

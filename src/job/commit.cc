@@ -3,7 +3,6 @@
 #include <arrow/type.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <format>
 #include <map>
 
@@ -13,6 +12,7 @@
 #include "job/empty_input.h"
 #include "job/input_paths.h"
 #include "job/ledger.h"
+#include "job/origin.h"
 #include "job/output.h"
 #include "job/recorded_attempts.h"
 #include "job/turn.h"
@@ -42,18 +42,6 @@ std::optional<JobStatus> FindOnShare(const Plan& plan, const Output& output) {
   auto published = output.FindPublished();
   if (!published || IsS3(plan.spec().out())) return published;
   return output.IsBare() ? std::nullopt : output.FindPublished();
-}
-
-// Of an output that is not in sight. The folder that an absent share leaves behind is empty.
-bool SeemsDeleted(Store& store, const std::string& out) {
-  bool is_deleted = false;
-  FaultOf([&] {
-    std::filesystem::path above = std::filesystem::path(FollowLinks(out)).parent_path();
-    while (!IsS3(out) && above.has_relative_path() && !IsFolder(above)) above = above.parent_path();
-    is_deleted = store.ListNames(out).empty() && !store.Stat(out) &&
-                 (IsS3(out) || !above.has_relative_path() || !store.ListNamesAnywhere(above).empty());
-  });
-  return is_deleted;
 }
 
 // The same command, run twice at once, is one job, and the first to end it deletes its working files.
@@ -204,6 +192,11 @@ class Committer {
   bool MayLand() const {
     if (facts_.decision == Decision::kCommit) return output_->HasOpenAttempt();
     if (options_.may_have_landed) return true;
+    // The job may have committed after its records were copied, on a share that is away now.
+    if (output_fault_ && !options_.gives_up) {
+      const Origin origin(store_, plan_);
+      if (origin.has_copied_records() && origin.MayBeAway() && !SeesOutput(store_, plan_)) return true;
+    }
     // With no decision to commit, an output that cannot be read holds up no ending.
     bool was_attempted = false;
     FaultOf([&] { was_attempted = output_->HasOpenAttempt() || output_->FindPublished(); },
@@ -223,13 +216,31 @@ class Committer {
       output_->Withdraw(options_.now_us);
       Settle(FindOnShare(plan_, *output_));
     });
-    // Unless the job gives up, its records may have been restored, and lack an attempt.
-    const bool is_open = fault && !(options_.is_cancelled && facts_.decision == Decision::kCommit &&
-                                    (options_.gives_up || SeemsDeleted(store_, plan_.spec().out())) &&
-                                    ForbidAttempts(store_, plan_));
+    const bool is_open = fault && !MayEndWithoutOutput(*fault);
     facts_.withdrawal = is_open ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
     facts_.may_land.reset();
     if (!output_fault_) output_fault_ = fault;
+  }
+
+  bool MayEndWithoutOutput(const Error& fault) const {
+    if (!options_.is_cancelled || facts_.decision != Decision::kCommit) return false;
+    const Origin origin(store_, plan_);
+    const bool looks_bare = std::string_view(fault.what()) == UnseenOutputError(plan_).what();
+    // Restored records may lack an attempt.
+    const bool trusts_records =
+        options_.gives_up || origin.has_same_records() || (looks_bare && !origin.MayBeAway());
+    return (trusts_records && ForbidAttempts(store_, plan_)) || (looks_bare && IsDeleted(origin));
+  }
+
+  // Of an output that looks like a bare mount point. A late log entry shows no rows without the job's parts,
+  // but one file has its own, and is stopped only by the loss of the folder in which it is put together.
+  bool IsDeleted(const Origin& origin) const {
+    const bool is_file = plan_.spec().single_file();
+    if (IsS3(plan_.spec().out())) return options_.no_worker_finds_marker && !is_file;
+    const std::string& out = plan_.real_out();
+    // In this order, since the share may come back meanwhile.
+    return origin.SeesSameShare() && !store_.Stat(JobMarkerUrl(plan_)) && !FindOnShare(plan_, *output_) &&
+           (!is_file || store_.ListNamesAnywhere(out.substr(0, out.rfind('/') + 1)).empty());
   }
 
   void UseOutput(const std::function<void()>& call) {

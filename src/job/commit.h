@@ -52,6 +52,8 @@ struct CommitOptions {
   bool may_have_landed = false;
   // On the last try, such a job no longer waits for an output that is gone, unless it may be published there.
   bool is_cancelled = false;
+  // So an output on S3 that this node finds empty is not just one of another store.
+  bool no_worker_finds_marker = false;
 };
 
 // What is settled about a job that may have run before: its stored outcome or, if that is lost, the word of

@@ -110,10 +110,9 @@ void RequireNoLinkToNothing(const std::string& url) {
 
 bool IsMountedFile(const std::string& url) {
   return !IsS3(url) && WithDeadline(url, [url] {
-    constexpr uint64_t kMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers are too old for.
     struct statx status{};
     return statx(AT_FDCWD, url.c_str(), 0, STATX_TYPE, &status) == 0 && S_ISREG(status.stx_mode) &&
-           (status.stx_attributes & kMountRoot) != 0;
+           (status.stx_attributes & kStatxMountRoot) != 0;
   });
 }
 

@@ -371,12 +371,35 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     job = Enqueue(*admission);
     if (job == nullptr) co_return *admission->ending;
   }
+  // Another leader may have ended the job, and told this client so.
+  const auto stored = std::make_shared<std::optional<JobStatus>>();
+  const bool asks_store =
+      seconds == 0 && !job->has_ending && queue_.state_url() != LocalStateUrl(job->plan->spec());
   co_await scope_.Expect([&](const auto& wake) {
     std::erase_if(job->watchers, std::mem_fn(&Future<>::Promise::is_kept));
-    scope_.After(seconds, job->watchers.emplace_back(wake));
+    scope_.After(asks_store ? kBeatSeconds : seconds, job->watchers.emplace_back(wake));
+    if (asks_store) {
+      scope_.Try(
+          Scope::Lane::kStore, 0,
+          [ledger = Ledger(runtime_.store(), queue_.state_url()), plan = job->plan] {
+            return ledger.ReadEnding(*plan);
+          },
+          [=](std::optional<JobStatus> ending) {
+            *stored = std::move(ending);
+            wake();
+          },
+          [wake](const Error& /*error*/) { wake(); });
+    }
     if (cancels) hooks_.cancel(*job);
   });
   const JobStatus* ended = queue_.FindEnded(job_id);
+  // Through the queue, so that no later answer goes back on this one.
+  if (ended == nullptr && *stored) {
+    Outcome outcome;
+    *outcome.mutable_status() = std::move(**stored);
+    hooks_.end(*job, std::move(outcome));
+    co_return co_await Watch(job_id, kShortDrainSeconds + 2 * kWaitingAnswerSeconds, false);
+  }
   co_return ended != nullptr ? *ended : hooks_.status_of(*job);
 }
 

@@ -16,6 +16,7 @@ class ClientService {
   struct Hooks {
     std::function<JobStatus(const QueuedJob&)> status_of;
     std::function<void(QueuedJob&)> cancel;
+    std::function<void(QueuedJob&, Outcome)> end;
     std::function<void()> on_queued;
     std::function<void()> prove_lead;  // Asks the store, off the loop, and throws if it cannot.
   };

@@ -8,6 +8,7 @@
 #include "job/empty_input.h"
 #include "job/history.h"
 #include "job/ledger.h"
+#include "job/origin.h"
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
@@ -109,7 +110,7 @@ Detached JobQueue::FollowStore() {
         if (found.ending && job.stage == QueuedJob::Stage::kQueued) {
           // Only its clean-up is left, which needs no workers.
           job.stage = QueuedJob::Stage::kEnding;
-          Finish(job.plan, *found.ending);
+          Finish(job.plan, *found.ending, /*may_be_told=*/true);
         }
       }
       QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr;
@@ -248,10 +249,12 @@ Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   job.reads_base =
       job.figures.state() == JobStatus::COMMITTED && MayLackBaseRows(*job.plan, job.figures.report());
   const std::shared_ptr<const Plan> plan = job.plan;
-  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal))));
+  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal))),
+         /*may_be_told=*/false);
 }
 
-Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
+Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told) {
+  jobs_.at(ending.job_id()).has_ending = true;
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
   const bool is_committed = ending.state() == JobStatus::COMMITTED;
@@ -272,13 +275,15 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
     });
   };
   const bool has_copy = !alone_ && plan->spec().single_file();
+  if (may_be_told) Close(ending);
+  const bool tells = !alone_ && !may_be_told;
   if (has_copy && is_committed) co_await delete_parts(kShortDrainSeconds);
-  if (!alone_ && is_committed) Close(ending);
+  if (tells && is_committed) Close(ending);
   const double deadline = runtime_.Now() + (is_committed ? kLongDrainSeconds : kShortDrainSeconds);
   while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
     co_await scope_.Sleep(kPollSoonSeconds);
   if (has_copy && !is_committed) co_await delete_parts(kWaitingAnswerSeconds);
-  if (!alone_ && !is_committed) Close(ending);
+  if (tells && !is_committed) Close(ending);
   // If a step fails, the job is still in the store's queue, and whoever finds it there ends it again.
   const auto step = [&](auto* function) {
     return scope_.Succeeds(
@@ -317,12 +322,21 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         bool may_lack_inputs = job.reads_base && is_last_try && !alone_ && !job.is_cancelled;
         if (may_lack_inputs)
           may_lack_inputs = !co_await hooks_.inputs_are_gone(*job.plan).Within(scope_.life());
+        bool marker_is_gone = job.is_cancelled && is_last_try && !alone_ && IsS3(job.plan->spec().out());
+        if (marker_is_gone) marker_is_gone = co_await hooks_.marker_is_gone(*job.plan).Within(scope_.life());
+        if (job.is_cancelled && job.faulty_since && !HasWholeRecords(job)) {
+          const auto are_same = [&store = runtime_.store(), plan = job.plan] {
+            return Origin(store, *plan).has_same_records();
+          };
+          if (co_await scope_.Try(are_same)) inherited_.insert(RunIdOf(*job.plan));
+        }
         const CommitOptions options{runtime_.WallMicros(),
                                     is_last_try,
                                     GivesUp(job),
                                     may_lack_inputs,
                                     /*may_have_landed=*/alone_ && status.has_store_fault(),
-                                    job.is_cancelled};
+                                    job.is_cancelled,
+                                    marker_is_gone};
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };
@@ -382,8 +396,7 @@ Detached JobQueue::KeepHistory() {
     const auto waiting = std::exchange(on_history_saved_, {});
     if (history_.SerializeAsString() != saved.SerializeAsString()) {
       saved = history_;
-      co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); },
-                             [this](const Error& error) { hooks_.note(error.what()); });
+      co_await SaveHistory(saved);
     } else if (waiting.empty()) {
       co_await scope_.Expect(
           [this](const auto& wake) { scope_.After(2 * kQueuePollSeconds, on_history_ = wake); });
@@ -395,6 +408,23 @@ Detached JobQueue::KeepHistory() {
   }
 }
 
+Future<> JobQueue::SaveHistory(History history) {
+  const auto save = [ledger = Ledger(runtime_.store(), state_url_), history] { ledger.SaveHistory(history); };
+  try {
+    co_await scope_.Try(WithValue(save));
+    co_return {};
+  } catch (const Error& error) {
+    hooks_.note(error.what());
+    is_history_refused_ = error.kind() != ErrorKind::kUnavailable;
+  }
+  if (is_history_refused_) {
+    for (const auto& wake : std::exchange(on_history_refused_, {})) wake();
+  }
+  co_await scope_.Insist(save, [this](const Error& error) { hooks_.note(error.what()); });
+  is_history_refused_ = false;
+  co_return {};
+}
+
 void JobQueue::Remember(const JobStatus& job) {
   nearjoin::Remember(history_, job);
   on_history_();
@@ -402,7 +432,10 @@ void JobQueue::Remember(const JobStatus& job) {
 
 Future<> JobQueue::AwaitHistory() {
   return scope_.Expect([this](const auto& wake) {
-    scope_.After(alone_ ? 0 : kWaitingAnswerSeconds, on_history_saved_.emplace_back(wake));
+    scope_.After(alone_ || is_history_refused_ ? 0 : kWaitingAnswerSeconds,
+                 on_history_saved_.emplace_back(wake));
+    std::erase_if(on_history_refused_, std::mem_fn(&Future<>::Promise::is_kept));
+    on_history_refused_.push_back(wake);
     on_history_();
   });
 }

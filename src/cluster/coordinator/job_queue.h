@@ -23,6 +23,7 @@ class JobQueue {
     std::function<void(const JobStatus&)> on_ended;
     std::function<void(const std::string&)> note;
     std::function<Future<bool>(const Plan&)> inputs_are_gone;  // The workers say so.
+    std::function<Future<bool>(const Plan&)> marker_is_gone;   // Likewise.
   };
 
   // A coordinator that is `alone` has no rival, nobody to hand a stuck job to, and exits when its job ends.
@@ -64,7 +65,8 @@ class JobQueue {
   // The history is kept in the store too, so that the next leader has it.
   const History& history() const { return history_; }
   void Remember(const JobStatus& job);
-  // Waits until the stored history has all that was remembered, but no longer than a client may be kept.
+  // Waits until the stored history has all that was remembered, or the store turns it down, but no longer
+  // than a client may be kept.
   Future<> AwaitHistory();
   void Learn(const Plan& plan, const Report& report);
   // What new jobs are planned with.
@@ -78,8 +80,10 @@ class JobQueue {
   Detached LookAtOutput(std::shared_ptr<const Plan> plan);
   Detached FollowLinksOf(std::shared_ptr<const Plan> plan);
   Detached KeepHistory();
+  Future<> SaveHistory(History history);
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
-  Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
+  // An ending that `may_be_told` already, by an earlier leader, is not held back for the clean-up.
+  Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told);
   Detached SweepLateWrites(std::string job_id);
   // Whether a cancel should no longer wait for the output.
   bool GivesUp(const QueuedJob& job) const;
@@ -104,6 +108,8 @@ class JobQueue {
   History history_;
   Future<>::Promise on_history_;
   std::vector<Future<>::Promise> on_history_saved_;
+  std::vector<Future<>::Promise> on_history_refused_;
+  bool is_history_refused_ = false;
   Scope scope_{runtime_};
 };
 

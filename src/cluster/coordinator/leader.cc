@@ -25,10 +25,12 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
              {.on_decided = std::bind_front(&Leader::End, this),
               .on_ended = std::bind_front(&Leader::OnEnded, this),
               .note = note_,
-              .inputs_are_gone = std::bind_front(&SecondOpinions::NoWorkerFindsInputs, &opinions)}),
+              .inputs_are_gone = std::bind_front(&SecondOpinions::NoWorkerFindsInputs, &opinions),
+              .marker_is_gone = std::bind_front(&SecondOpinions::NoWorkerFindsMarker, &opinions)}),
       clients_(runtime, queue_, roster, opinions, epoch > 1,
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
+                .end = std::bind_front(&Leader::End, this),
                 .on_queued = std::bind_front(&Leader::DealSoon, this),
                 .prove_lead =
                     [&store = runtime.store(), options, epoch] {

@@ -64,6 +64,7 @@ struct QueuedJob {
   bool is_taken_over = false;  // From an earlier leader.
   bool was_running = false;    // Under that one, and it has not left a crew since.
   bool is_cancelled = false;   // A client has asked for that.
+  bool has_ending = false;     // This leader has stored it, and is about to tell it.
 
   // Its workers.
   uint32_t min_workers = 0;  // That it waits for, while its plan has no steps. A retry may lower it.

@@ -4,16 +4,16 @@
 #include <format>
 
 #include "job/input_paths.h"
+#include "job/output.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
-// Workers have written to such an output, so it is no bare mount point.
-bool HoldsAResult(const Plan& draft) {
-  return draft.pinned_version() >= (draft.spec().single_file() || draft.spec().has_iceberg() ? 1 : 0);
-}
+// A coordinator's answer about a marker that it does not find, in a folder that may be its own bare mount
+// point.
+constexpr const char* kUnsure = "unsure";
 
 }  // namespace
 
@@ -124,26 +124,29 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
   }
   if (!admission || !admission->is_draft) co_return admission;
   Tally tally;
-  const bool has_workers = roster_.alive() > 0;
+  bool workers_answered = false;
   // A bucket is no mount, and a request from each worker would be dear.
   if (*asker && asks_workers && !IsS3(submission.spec.out())) {
     OpinionQuestion question;
     question.set_url(JobMarkerUrl(admission->plan));
-    if (has_workers) {
-      tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
-    } else if (!HoldsAResult(admission->plan)) {
+    const bool had_workers = roster_.alive() > 0;
+    if (had_workers) tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
+    workers_answered = !tally.answered.empty();
+    if (!workers_answered && !HoldsAResult(admission->plan)) {
       *question.mutable_of_job() = admission->plan.spec();
       std::set<Address> others;
       if (leader) others = {*leader};
       if (!leader) others = co_await Standbys();
-      if (!others.empty()) tally = co_await Poll(question, std::nullopt, kStandbySilenceSeconds, others);
+      if (!others.empty()) tally = co_await Poll(question, "", kStandbySilenceSeconds, others);
+      // Workers that were lost meanwhile cannot settle a tie, and their loss must only delay the job.
+      if (had_workers && roster_.alive() == 0) tally.same += tally.other;
     }
   }
   if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;
   co_await GiveUp(admission->plan);
   throw UnsharedFolder(ErrorKind::kUnavailable,
                        std::format("the {} do not see what the coordinator writes to {}",
-                                   has_workers ? "workers" : "standbys", submission.spec.out()),
+                                   workers_answered ? "workers" : "standbys", submission.spec.out()),
                        "give every node the same output folder: is it mounted on each machine?");
 }
 
@@ -199,9 +202,19 @@ Detached SecondOpinions::Look(Address asker, OpinionQuestion question) {
     Require(!store.Stat(question.url()) && !FindUnseenInput(store, question.of_job()),
             "the inputs, and no marker");
   });
+  const auto require_result = [&store = runtime_.store(), &pool = runtime_.store_pool(), question,
+                               state_url = state_url_] {
+    Plan draft;
+    draft.set_state_url(state_url);
+    *draft.mutable_spec() = question.of_job();
+    draft.set_pinned_version(OpenOutput(store, draft, pool)->Pin().version);
+    Require(HoldsAResult(draft), "a result");
+  };
+  bool is_sure = false;
+  if (contradicts) is_sure = co_await scope_.Succeeds(require_result);
   Message answer;
   answer.mutable_opinion_answer()->set_number(question.number());
-  if (!contradicts) answer.mutable_opinion_answer()->set_found("");
+  if (!is_sure) answer.mutable_opinion_answer()->set_found(contradicts ? kUnsure : "");
   runtime_.Send(asker, std::move(answer));
 }
 

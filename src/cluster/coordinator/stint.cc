@@ -41,9 +41,9 @@ Detached Stint::Start(bool is_just_opened) {
   if (!saved.sees_output && job_.stuck_since &&
       runtime.Now() - std::max(*job_.stuck_since, job_.asked_workers_at) > kReliefSeconds) {
     job_.asked_workers_at = runtime.Now();
-    // It has been deleted, and is not just a mount that this coordinator and some bad workers lack.
+    // It is not just a mount that this coordinator and some bad workers lack.
     if (co_await context_.opinions.NoWorkerFindsMarker(*job_.plan).Within(scope_.life()))
-      co_return context_.end(job_, Failed(job_.figures, ToFailure(UnseenOutputError(*job_.plan))));
+      co_return void(MarkAgainOrFail());
   }
   if (!saved.sees_output) co_return OnStartFault(UnseenOutputError(*job_.plan));
   if (job_.plan->steps().empty()) co_return AwaitOtherWorkers(saved.misfit);
@@ -66,6 +66,20 @@ Detached Stint::Start(bool is_just_opened) {
           .on_unseen_output = [this] { OnUnseenOutput(); },
           .is_given = [this](const Address& worker) { return context_.is_given(job_, worker); }});
   scheduler_->Tick();
+}
+
+Detached Stint::MarkAgainOrFail() {
+  GuardedRuntime& runtime = context_.runtime;
+  try {
+    co_await scope_.Try(WithValue([&store = runtime.store(), &pool = runtime.store_pool(), plan = job_.plan] {
+      MarkOnLateShare(store, *plan, pool);
+    }));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUnavailable)
+      co_return context_.end(job_, Failed(job_.figures, ToFailure(error)));
+    job_.ForgetFaults();
+  }
+  Start();
 }
 
 void Stint::OnStartFault(const Error& fault) {

@@ -38,6 +38,7 @@ class Stint {
   bool goes_well() const { return !job_.faulty_since && !job_.shortage && stall_.seconds == 0; }
 
  private:
+  Detached MarkAgainOrFail();
   void OnStartFault(const Error& fault);
   void AwaitOtherWorkers(const std::optional<Error>& misfit);
   void OnProposal();

@@ -1,5 +1,6 @@
 // Lasting faults of the leader that end between two of its calls.
 #include "cluster/coordinator/small_cluster.h"
+#include "cluster/timeouts.h"
 #include "job/admission.h"
 
 namespace nearjoin::sim {
@@ -32,6 +33,19 @@ TEST_F(BriefFaultsTest, ARefusalByRecordsThatTakeWritesAgainIsNotStoredAsAFailur
   };
   Submit();
   EXPECT_TRUE(CommitsWithin(60));
+}
+
+TEST_F(BriefFaultsTest, ARefusalDoesNotWaitForAHistoryThatCannotBeWritten) {
+  Prepare(job, "/out", "/in/rows");
+  world.read_only = kStateUrl;
+  Request request;
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  // The second meets a history whose write has already failed.
+  for (const char* id : {"one", "two"}) {
+    request.mutable_submit()->set_job_id(id);
+    EXPECT_THAT(Ask("first", request, kWaitingAnswerSeconds).failure().message(),
+                testing::HasSubstr("Read-only"));
+  }
 }
 
 // Expected to fail: see the README. A fix makes this test fail until it asks for no ending.

@@ -248,6 +248,55 @@ TEST_F(TakeoverTest, ACancelNeedsNoOutputAfterARestart) {
   EXPECT_EQ(Watch(job).state(), JobStatus::CANCELLED);
 }
 
+// Whether the records were restored from a copy meanwhile.
+class CancelAfterRestartTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(CancelAfterRestartTest, WaitsForTheOutputOfAQueuedJobOnlyAfterARestore) {
+  world.Crash("second");
+  Queue(job);
+  world.Crash("first");
+  world.at("first").defects.down = job.spec.out();
+  world.store.now_ms += 1000;
+  for (const ObjectInfo& file : world.store.List(kStateUrl)) {
+    if (GetParam()) world.store.Put(file.url, world.store.Get(file.url).value());
+  }
+  world.Start("first");
+  world.timeline.RunFor(5);
+  Cancel(job);
+  world.timeline.RunFor(20);
+  EXPECT_EQ(Watch(job).state() == JobStatus::CANCELLED, !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restored, CancelAfterRestartTest, testing::Bool());
+
+TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
+  Queue(job);
+  Outcome outcome;
+  *outcome.mutable_status() = StatusOf(ledger.ReadPlan(job.id).value());
+  outcome.mutable_status()->set_state(JobStatus::CANCELLED);
+  ledger.End(ledger.Decide(outcome).status());
+  Request request;
+  request.mutable_watch()->set_job_id(job.id);
+  EXPECT_EQ(Ask("first", request, 10).job().state(), JobStatus::CANCELLED);
+}
+
+TEST_F(TakeoverTest, ANewLeaderListsAJobAsEndedWhileItCleansUpAfterIt) {
+  world.at("first").defects.hung = std::string(kStateUrl) + "/history.json";
+  job.spec.set_single_file(true);
+  Queue(job);
+  ASSERT_EQ(Cancel(job).state(), JobStatus::CANCELLED);
+  world.at("second").defects.hung = "/out";
+  TakeOver();
+  Request request;
+  request.mutable_survey();
+  std::set<JobStatus::State> shown;
+  for (int polls = 0; polls < 30; ++polls) {
+    const ClusterStatus status = Ask("second", request, 0.1).cluster();
+    for (const JobStatus& each : status.jobs()) shown.insert(each.state());
+  }
+  EXPECT_THAT(shown, testing::ElementsAre(JobStatus::CANCELLED));
+}
+
 TEST_F(TakeoverTest, AJobThatEndsInTheQueueReportsItsTimeThere) {
   Queue(job);
   TakeOver();

@@ -150,18 +150,42 @@ INSTANTIATE_TEST_SUITE_P(Lacking, NoWorkerYetTest,
                          testing::Values(std::pair("first", "/share/out"), std::pair("second", "/share/out"),
                                          std::pair("first", "/share"), std::pair("second", "/share")));
 
-TEST_F(WaitingJobsTest, KnownIssueWorkersThatDoNotAnswerLetALeaderAcceptAJobOnItsOwnDisk) {
+TEST_F(WaitingJobsTest, WorkersThatDoNotAnswerLetNoLeaderAcceptAJobOnItsOwnDisk) {
   world.Start("second");
   leader.unmounted = "/out";
   for (const Address& worker : workers) world.at(worker).defects.down = "/out";
   Prepare(job, "/out", "/in-job");
   Request request = SubmitOf(job);
   request.mutable_submit()->set_has_standbys(true);
-  ASSERT_TRUE(Ask("first", request, 10).has_job());
+  ASSERT_TRUE(Ask("first", request, 30).has_try_again());
   for (const Address& worker : workers) world.at(worker).defects.down.clear();
-  world.timeline.RunFor(60);
-  EXPECT_THAT(EndingOf(job).failure().message(), testing::HasSubstr("does not see the job's folder"));
+  for (int tries = 0; tries < 10; ++tries) Ask(Lease().address(), request);
+  EXPECT_TRUE(CommitsWithin(10));
 }
+
+// The coordinator that lacks the output.
+class WorkersLostInAdmissionTest : public CoordinatorTest, public testing::WithParamInterface<Address> {};
+
+TEST_P(WorkersLostInAdmissionTest, TheOtherCoordinatorAcceptsTheJob) {
+  if (GetParam() == "first") Submit(later, "/out");  // Its result shows who is right.
+  world.timeline.RunFor(5);
+  world.at(GetParam()).defects.unmounted = "/out";
+  world.cuts.push_back({{workers.begin(), workers.end()}, {"first", "second"}});
+  Prepare(job, "/out", "/in/rows");
+  auditor.NoteSubmit(job.id);
+  Request request;
+  request.mutable_submit()->set_job_id(job.id);
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  request.mutable_submit()->set_min_workers(1);
+  request.mutable_submit()->set_has_standbys(true);
+  if (!Ask("first", request, 15).has_job()) {
+    ASSERT_TRUE(Ask("second", request, 5).has_job());
+  }
+  world.cuts.clear();
+  EXPECT_TRUE(CommitsWithin(30));
+}
+
+INSTANTIATE_TEST_SUITE_P(Lacking, WorkersLostInAdmissionTest, testing::Values("first", "second"));
 
 TEST_F(WaitingJobsTest, KnownIssueALoneLeaderAcceptsAJobOnItsOwnDiskBeforeWorkersAreUp) {
   for (const Address& worker : workers) world.Crash(worker);

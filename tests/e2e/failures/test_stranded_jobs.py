@@ -330,14 +330,7 @@ def test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_delete
 
 
 @pytest.mark.parametrize(
-    ("name", "leaves_a_folder"),
-    [
-        ("table", True),
-        ("file.parquet", True),
-        pytest.param(
-            "table", False, marks=pytest.mark.xfail(reason="it looks like a deleted output", strict=False)
-        ),
-    ],
+    ("name", "leaves_a_folder"), [("table", True), ("file.parquet", True), ("table", False)]
 )
 def test_a_restored_job_is_not_cancelled_while_its_share_is_away(
     nearjoin, start_cluster, small_tables, tmp_path, name, leaves_a_folder

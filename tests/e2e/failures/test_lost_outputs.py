@@ -1,0 +1,131 @@
+"""An output that is deleted, one that is only away and one that is mounted late are told apart."""
+
+import shutil
+import subprocess
+
+import defects
+import pytest
+from harness import wait_until
+from minio import Minio
+from oracle import read_rows
+from test_bad_nodes import needs_mounts
+from test_stranded_jobs import NIGHT, ending_of, status_of, submit
+
+SMALL = ["--threads", 1, "--memory", "1G"]
+
+
+def cancel(cluster):
+    return cluster.nearjoin.start("cancel", "night", "--cluster", cluster.file, "--patience", 200)
+
+
+def restore(cluster, backup, state):
+    for node in *cluster.coordinators, *cluster.workers:
+        cluster.kill(node)
+    shutil.rmtree(state)
+    backup.rename(state)
+
+
+@pytest.mark.parametrize(
+    ("name", "last_write"), [("table", "*/_delta_log/0*.json"), ("file.parquet", "*/attempts/begun-*")]
+)
+def test_a_job_that_may_have_published_can_be_cancelled_once_its_folder_is_deleted(
+    nearjoin, start_cluster, small_tables, tmp_path, name, last_write
+):
+    cluster = start_cluster(1, *SMALL)
+    (leader,) = cluster.coordinators
+    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, tmp_path))
+    nearjoin.start("join", *small_tables, "--out", tmp_path / "out" / name, *NIGHT, "--cluster", cluster.file)
+    wait_until((tmp_path / "paused").exists)
+    cluster.kill(leader)
+    shutil.rmtree(tmp_path / "out")
+    cluster.restart(leader)
+    assert cancel(cluster).wait(60) == 0
+    assert status_of(cluster)["state"] == "cancelled"
+
+
+def test_so_can_one_whose_table_on_s3_is_deleted(nearjoin, start_cluster, small_tables, tmp_path):
+    with Minio(tmp_path / "minio") as minio:
+        cluster = start_cluster(1, *SMALL, env=minio.env)
+        (leader,), url = cluster.coordinators, minio.new_bucket()
+        bucket = url.removeprefix("s3://")
+        defects.restart_with(cluster, leader, env=defects.pausing_after("*/attempts/begun-*", tmp_path))
+        nearjoin.start(
+            "join", *small_tables, "--out", f"{url}/out", *NIGHT, "--cluster", cluster.file, env=minio.env
+        )
+        wait_until((tmp_path / "paused").exists)
+        cluster.kill(leader)
+        for each in minio.client.list_objects_v2(Bucket=bucket)["Contents"]:
+            minio.client.delete_object(Bucket=bucket, Key=each["Key"])
+        cluster.restart(leader)
+        assert cancel(cluster).wait(60) == 0
+        assert status_of(cluster)["state"] == "cancelled"
+
+
+def test_a_job_without_workers_whose_output_is_silent_can_be_cancelled_after_a_restart(
+    start_cluster, small_tables, tmp_path
+):
+    with Minio(tmp_path / "minio") as minio:
+        cluster = start_cluster(1, *SMALL, env=minio.env)
+        submit(
+            cluster, "join", *small_tables, "--out", f"{minio.new_bucket()}/out", "--min-workers", 2, *NIGHT
+        )
+        minio.pause()
+        defects.restart_with(cluster, cluster.coordinators[0])
+        assert cancel(cluster).wait(120) == 0
+        assert status_of(cluster)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("fate", ["away", "deleted"])
+def test_a_job_that_committed_after_the_backup_is_cancelled_only_if_its_output_is_deleted(
+    start_cluster, small_tables, tmp_path, fate
+):
+    share, state = tmp_path / "share", tmp_path / "state"
+    cluster = start_cluster(1, *SMALL, "--state", state)
+    submit(cluster, "join", *small_tables, "--out", share / "out", "--min-workers", 2, *NIGHT)
+    shutil.copytree(state, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    cluster.add_worker()
+    assert ending_of(cluster)["state"] == "committed"
+    restore(cluster, tmp_path / "backup", state)
+    away = share.rename(tmp_path / "away")
+    if fate == "deleted":
+        shutil.rmtree(away)
+    cluster.restart(cluster.coordinators[0])
+    cancelling = cancel(cluster)
+    if fate == "away":
+        wait_until((state / "jobs/night/outcome.json").exists)
+        wait_until(lambda: cancelling.poll() is not None or status_of(cluster)["store_fault"])
+        away.rename(share)
+    assert ending_of(cluster)["state"] == ("committed" if fate == "away" else "cancelled")
+
+
+@needs_mounts
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_waiting_job_commits_to_a_share_that_is_mounted_after_its_acceptance(
+    nearjoin, start_cluster, small_tables, tmp_path, name
+):
+    server, share = tmp_path / "server", tmp_path / "share"
+    nearjoin.run("join", *small_tables, "--out", server / name, "-k", 1)
+    nearjoin.run("join", *small_tables, "--out", tmp_path / name, "-k", 2)
+    cluster = start_cluster(1, *SMALL)
+    (leader,), (worker,) = cluster.coordinators, cluster.workers
+    cluster.kill(worker)
+    defects.restart_with(cluster, leader, launcher=defects.OWN_MOUNTS)
+    submit(cluster, "join", *small_tables, "--out", share / name, "-k", 2, "--min-workers", 1, *NIGHT)
+    inside = ["nsenter", "-t", str(leader["pid"]), "-m"]
+    subprocess.run([*inside, "mount", "--bind", server, share], check=True)
+    worker["launcher"] = inside
+    cluster.restart(worker)
+    assert ending_of(cluster)["state"] == "committed"
+    assert read_rows(server / name) == read_rows(tmp_path / name)
+
+
+def test_a_job_names_a_share_that_hangs_while_its_file_is_put_together(start_cluster, small_tables, tmp_path):
+    share, switch = tmp_path / "share", tmp_path / "hung"
+    cluster = start_cluster(1, *SMALL)
+    env = defects.hanging_disk(share, switch) | {"HANGS_AT_WRITEBACK": "1"}
+    defects.restart_with(cluster, cluster.coordinators[0], env=env)
+    submit(cluster, "join", *small_tables, "--out", share / "out.parquet", *NIGHT)
+    wait_until(lambda: status_of(cluster)["store_fault"], 90)
+    assert str(share) in status_of(cluster)["store_fault"]
+    switch.unlink()
+    assert ending_of(cluster)["state"] == "committed"
