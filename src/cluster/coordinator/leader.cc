@@ -275,6 +275,8 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
     if (status.activity().empty()) status.set_activity("planning");
   }
   if (!job.store_fault.empty()) SetWaitingForStore(status, job.store_fault);
+  // Its client stays for a job in any other state.
+  if (is_halted_ && !job.is_ending()) status.set_state(JobStatus::QUEUED);
   JudgeLateness(status, runtime_.WallMicros());
   return status;
 }

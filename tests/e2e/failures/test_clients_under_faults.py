@@ -8,7 +8,9 @@ import subprocess
 import time
 
 import pytest
+from defects import paused_after
 from harness import E2E, INPUT, INTERRUPTED, UNAVAILABLE, fetch, wait_until
+from peaks import npy_tables
 
 
 def states(cluster):
@@ -27,6 +29,17 @@ def test_ctrl_c_after_the_commit_reports_the_commit(nearjoin, small_tables, tmp_
         client.send_signal(signal.SIGINT)
         stdout, stderr = client.communicate(timeout=60)
         assert (client.returncode, json.loads(stdout).get("state")) == (0, "committed"), stderr
+
+
+def test_ctrl_c_ends_a_job_that_is_being_planned_again(nearjoin, tmp_path):
+    tables = npy_tables(tmp_path, 400_000, 400_000, 64)
+    join = ["join", *tables, "--out", tmp_path / "out", "--threads", 1, "--scratch", tmp_path]
+    with paused_after(nearjoin, "*/queue/*", *join, "--memory", "1G") as first:
+        first.kill()
+    second = paused_after(nearjoin, "*/progress*", *join, "--memory", "200M")
+    second.send_signal(signal.SIGINT)
+    second.send_signal(signal.SIGCONT)
+    assert second.wait(60) == INTERRUPTED
 
 
 def test_a_client_does_not_count_its_own_pause(nearjoin, start_cluster, small_tables, tmp_path):
