@@ -6,10 +6,10 @@
 
 **Cause.** The copy had the same numbers, and lacked the footer's notes of Spark's old calendar.
 
-**Fix.** Such a file is not copied, and the job is refused, as before there were copies.
+**Fix.** At first such a file was not copied, and the job was refused at its commit. The copy now keeps the numbers, Spark's four notes, and INT96 where the file had that,
+since Spark has a note of its own for those times. So every reader gets from the copy what it got from the file. Converting the values would have changed them for readers that
+ignore the notes, and needs Java's tables of time zones.
 
-**Still open.** The refusal comes only at the commit. Keeping the notes is not enough: a copy turns INT96 times into plain ones, for which Spark has another note.
-
-**Tests.** `test_a_file_in_sparks_old_calendar_is_not_copied`. The open part is in `tests/known_issues/test_smaller_promises.py`.
+**Test.** `test_a_copy_keeps_sparks_old_calendar`. It reads the copy with nearjoin and pyarrow, and not with Spark.
 
 **Cost.** One more read of the footer for each copy.

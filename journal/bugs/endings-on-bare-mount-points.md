@@ -19,6 +19,7 @@ A local job's records leave with its output, so its next try knew of no decision
 An upload finishes only in a folder that still has its name. A local job that could not be withdrawn waits for its output. No job starts until the state folder is confirmed.
 
 One file has nothing beside it to tell by. So a share that leaves twice in one commit, just as the upload begins and just as it ends, could still mislead.
+An upload now finishes only if one open folder has both its temporary file and the job's marker (`AnUploadInABareMountPointNeverHasTheNeighboursOfTheShare`).
 
 **Tests.** `LeavingShareTest`, `BareStateTest`, `Files.AnUploadDoesNotFinishInAFolderThatHasLostItsName` and `test_bare_mount_points.py`.
 

@@ -26,8 +26,8 @@ files. A checkpoint is now compared with the log's [first result](late-checkpoin
 that landed while the gap was being filled became a version, so the filling now stops at one.
 
 **Still open.** A late checkpoint takes that step by hand, since nothing can safely be deleted, [also in an empty folder](late-checkpoint-in-an-empty-folder.md). A stray counts as a version once
-another tool has written on top of it, as that tool may have copied its columns. But nearjoin leaves out its files, and the next job removes them for all readers. To find such strays it reads the jobs' entries back to the last that is the table's own. If the entry lands before the new table has a result, nothing tells the folder from a table that has lost
-the rest of its log. It is called damaged. So is one with a late entry of an earlier release, which names no table.
+another tool has written on top of it, as that tool may have copied its columns. But nearjoin leaves out its files, and the next job removes them for all readers. To find such strays it reads the jobs' entries back to the last that is the table's own. A folder with a late entry of an earlier release, which names no table, is called damaged.
+So is one whose only version is a withdrawal. [An empty folder](late-entry-in-an-empty-folder.md) no longer is.
 
 **Tests.** `tests/delta/strays_test.cc` and `tests/e2e/outputs/test_dropped_tables.py`. The open parts are in `tests/known_issues`.
 

@@ -14,6 +14,4 @@ compared. Decimals and floats still do not mix, since few of one are exactly the
 **Cost.** A night that does not fit now fails at the first such part, and not at admission. Other numbers for a column of `float` take two
 more casts. Not timed.
 
-**Still open.** The files of a night with a column of only nulls lack that column, so DuckDB needs `union_by_name` beside later ones. Any
-type in those files would break Delta's readers once the column gets its own, so the only fix is to copy every earlier partition in that
-commit. We have not built that.
+[A first night of nulls](first-night-of-nulls.md) was mended later.

@@ -38,7 +38,7 @@ Kind KindOf(const ObjectInfo& file) {
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
   if (std::regex_match(name, companion)) return Kind::kCompanion;
   if (name == kJobMarkerName || name == kRevivalMarker || name == kWithdrawalMarker ||
-      std::regex_match(name, attempt))
+      name == kOrphanMarker || std::regex_match(name, attempt))
     return Kind::kMarker;
   return Kind::kForeign;
 }

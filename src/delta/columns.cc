@@ -149,6 +149,14 @@ std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const st
   return arrow::schema(fitted);
 }
 
+Names WrittenColumns(const std::string& table_schema) {
+  Names names;
+  for (const Json& field : FieldsOf(table_schema)) {
+    if (!IsUnwritten(field)) names.insert(field.at("name").get<std::string>());
+  }
+  return names;
+}
+
 Units UnitsOf(const arrow::Schema& columns) {
   Units units;
   for (const auto& column : columns.fields()) {

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/error.h"
@@ -19,6 +20,10 @@ bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>&
 // otherwise storable ones. A column of the null type that the table has no type for stays so, and the files
 // must leave it out.
 std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const std::string& table_schema);
+
+using Names = std::set<std::string>;
+// The columns that some job has written, and whose types are therefore settled.
+Names WrittenColumns(const std::string& table_schema);
 
 // Delta holds a duration as a bare number. These are the units of those within each column, by its name.
 using Units = std::map<std::string, std::string>;

@@ -20,6 +20,9 @@ inline constexpr const char* kDoomedFolder = "_data/.doomed";
 // Makes plain Parquet readers fail on the folder, where they would silently mix its versions.
 inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
 
+// Among a job's companions: it wrote parts while its marker was gone, and perhaps its records too.
+inline constexpr const char* kOrphanMarker = "_lost_its_marker";
+
 // A table property: the CompanionFolder whose files with a leading underscore belong to this version.
 inline constexpr const char* kCompanionsProperty = "nearjoin.companions";
 

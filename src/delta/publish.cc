@@ -66,7 +66,10 @@ std::optional<std::string> FindStranger(Store& store, const std::string& url) {
     if ((name != kCompanionRoot && name != kStateFolder && name != kLogFolder) || store.Stat(path))
       return name;
     if (name == kStateFolder) continue;
+    // The log has been read, and gave no table. So these are late writes of a dropped one.
+    static const std::regex late_entry(R"((?!0{20})\d{20}\.json)");
     for (const std::string& inner : store.ListNames(path)) {
+      if (name == kLogFolder && std::regex_match(inner, late_entry)) continue;
       if (name == kLogFolder || store.Stat(std::format("{}/{}", path, inner)))
         return std::format("{}/{}", name, inner);
     }
@@ -165,6 +168,7 @@ Json AddAction(const NewFile& file, const Publication& publication) {
     stats["tightBounds"] = false;
   }
   add["stats"] = stats.dump();
+  NoteUntyped(add, *publication.schema);
   return add;
 }
 
@@ -313,10 +317,12 @@ bool IsSuperseded(const State& state, const Publication& publication) {
          latest->version > publication.turn_version.value_or(publication.pinned_version);
 }
 
-// Once a checkpoint has let others remove an entry, its name is free again, but no reader looks there.
-bool MayBeBehindCheckpoint(Store& store, const std::string& url, int64_t version) {
+// Once a checkpoint has let others remove an entry, its name is free again, but no reader looks there. And
+// only a first entry makes strays of those that were there before it.
+bool NeedsSecondLook(Store& store, const std::string& url, int64_t version) {
   return std::ranges::any_of(
       store.ListNames(std::format("{}/{}", url, kLogFolder)), [&](const std::string& name) {
+        if (version == 0 && name.ends_with(".json") && name >= std::format("{:020}", 1)) return true;
         return name.find(".checkpoint.") != std::string::npos && name >= std::format("{:020}", version);
       });
 }
@@ -410,7 +416,12 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
         throw Error(ErrorKind::kUnavailable,
                     std::format("the log of {} does not show version {} yet", url, taken), "try again");
       }
-      if (const auto version = VersionInLog(store, url, state, publication)) return version;
+      if (const auto version = VersionInLog(store, url, state, publication)) {
+        // Other readers cannot open the table until its log has gone past any stray.
+        if (!state.stray_version || !CanCheckpoint(state)) return version;
+        taken = StepPastStray(store, std::move(state), publication.now_ms);
+        continue;
+      }
       const Json logged_metadata = state.metadata;
       const State::Files foreign = state.stray_version ? State::Files() : TakeFilesOfStrays(store, state);
       if (publication.before_replacing) publication.before_replacing(Describe(state));
@@ -431,8 +442,15 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
         entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
       const std::string schema = NextSchema(url, state, fitted);
       const bool changes_a_type = ChangesATypeOf(state, schema);
-      for (const auto& [key, copy] : retyping.WithoutStandIns(state, schema))
-        entry += ReplacingActions(state.files.at(key), copy, publication.now_ms);
+      try {
+        for (const auto& [key, copy] : retyping.WithoutStandIns(state, schema))
+          entry += ReplacingActions(state.files.at(key), copy, publication.now_ms);
+      } catch (const Error& error) {
+        // A later version may have dropped the file to copy, which a clean-up may then delete.
+        taken = state.version + 1;
+        if (error.kind() != ErrorKind::kInput || !store.Stat(LogFileUrl(url, taken))) throw;
+        continue;
+      }
       retyping.RequireCopies();
       PutNotice(store, url);
       SecureLastEntry(store, url, state);
@@ -440,7 +458,7 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       bool is_written = false;
       publication.around_entry(
           taken, [&] { is_written = store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)); });
-      if (is_written && !MayBeBehindCheckpoint(store, url, taken)) {
+      if (is_written && !NeedsSecondLook(store, url, taken)) {
         // New deletion vectors make an entry several times as large as a checkpoint.
         CheckpointIfDue(store, url, state, entry, publication.now_ms,
                         changes_a_type || HidesRows(publication));

@@ -59,8 +59,11 @@ struct Publication {
   // a string that the files lack.
   std::string partition_key;
   std::string partition_value;
-  // Writes a Parquet file anew with these columns, and returns its size and rows. A partition may need it.
-  std::function<NewFile(const ObjectInfo& file, const arrow::Schema& columns, Upload& upload)> convert;
+  // Writes a Parquet file anew with these columns, of which the `blanks` get only nulls. Returns its size and
+  // rows. A partition may need it.
+  std::function<NewFile(const ObjectInfo& file, const arrow::Schema& columns, const Names& blanks,
+                        Upload& upload)>
+      convert;
   // Called with each version that the job would replace. It may throw to prevent that.
   std::function<void(const PinnedOutput& table)> before_replacing;
   // Runs each write of a log entry, given its version. It may throw instead.

@@ -139,6 +139,8 @@ std::optional<State> ReplayLog(Store& store, const std::string& url, Detail deta
   const std::string log = std::format("{}/{}", url, kLogFolder);
   const LogFiles listing(store.ListNames(log));
   if (listing.latest() < 0) return std::nullopt;
+  if (!version && listing.checkpoints.empty() && AreOnlyLateEntries(store, url, listing.entries))
+    return std::nullopt;
   const int64_t target = version.value_or(listing.latest());
   if (target < 0 || target > listing.latest()) throw MissingVersionError(url, target, listing);
 

@@ -21,8 +21,9 @@ namespace nearjoin::delta {
 namespace {
 
 constexpr std::string_view kCopyPrefix = "0-copy-";
+constexpr const char* kUntypedTag = "nearjoinUntyped";
 
-// A job leaves such columns out. A copy lacks only those that got their type with it.
+// A job leaves such columns out.
 bool MayHaveStandIns(const std::string& path) {
   return !IsWithin(path, kDataRoot) || path.substr(path.rfind('/') + 1).starts_with(kCopyPrefix);
 }
@@ -42,11 +43,34 @@ bool IsListOfNulls(const arrow::DataType& type) {
   return type.field(0)->type()->id() == arrow::Type::NA || IsListOfNulls(*type.field(0)->type());
 }
 
+Names UntypedIn(const Json& add) {
+  const Json tag = add.value(Json::json_pointer("/tags") / kUntypedTag, Json());
+  return tag.is_string() ? ParseJson(tag.get<std::string>()).get<Names>() : Names();
+}
+
+Names UntypedIn(const arrow::Schema& columns) {
+  Names names;
+  for (const auto& column : columns.fields()) {
+    if (column->type()->id() == arrow::Type::NA) names.insert(column->name());
+  }
+  return names;
+}
+
+Names Among(Names names, const Names& others) {
+  std::erase_if(names, [&](const std::string& name) { return !others.contains(name); });
+  return names;
+}
+
 }  // namespace
+
+void NoteUntyped(Json& add, const arrow::Schema& columns) {
+  if (const Names names = UntypedIn(columns); !names.empty()) add["tags"][kUntypedTag] = Json(names).dump();
+}
 
 Publication Retyping::Fitted(const PinnedOutput& table) {
   Publication fitted = publication_;
-  if (Fits(table, url_, fitted)) return fitted;
+  const Names blanks = Among(UntypedIn(*fitted.schema), WrittenColumns(table.schema));
+  if (blanks.empty() && Fits(table, url_, fitted)) return fitted;
   arrow::FieldVector columns = publication_.schema->fields();
   for (size_t i = 0; i < publication_.source_columns.size(); ++i) {
     const auto& source = publication_.source_columns[i];
@@ -56,11 +80,12 @@ Publication Retyping::Fitted(const PinnedOutput& table) {
   for (size_t i = 0; i < columns.size(); ++i) {
     // In the files, a duration looks like any integer.
     const auto& own = publication_.schema->field(static_cast<int>(i));
+    if (blanks.contains(own->name())) continue;
     if (own->type()->id() == arrow::Type::NA || publication_.units.contains(own->name())) columns[i] = own;
   }
   fitted.schema = arrow::schema(columns);
   RequireFits(table, url_, fitted);
-  for (NewFile& file : fitted.files) file = Copy(file.path, fitted.partition_value, *fitted.schema);
+  for (NewFile& file : fitted.files) file = Copy(file.path, fitted.partition_value, *fitted.schema, blanks);
   return fitted;
 }
 
@@ -68,31 +93,61 @@ std::map<State::Files::key_type, NewFile> Retyping::WithoutStandIns(const State&
                                                                     const std::string& schema) {
   if (publication_.partition_key.empty() || IsBlank(state)) return {};
   const auto after = ParseSchema(schema);
+  const std::string earlier = state.metadata.at("schemaString");
+  const Names written = WrittenColumns(schema);
+  const Names written_before = WrittenColumns(earlier);
   arrow::FieldVector stand_ins;
-  arrow::FieldVector others;
-  for (const auto before = ParseSchema(state.metadata.at("schemaString"));
-       const auto& column : before->fields()) {
+  arrow::FieldVector columns;
+  for (const auto before = ParseSchema(earlier); const auto& column : before->fields()) {
     if (column->name() == publication_.partition_key) continue;
-    (column->Equals(after->GetFieldByName(column->name())) ? others : stand_ins).push_back(column);
+    columns.push_back(after->GetFieldByName(column->name()));
+    if (written.contains(column->name()) && !written_before.contains(column->name()))
+      stand_ins.push_back(column);
   }
   if (stand_ins.empty()) return {};
+  // As in the job's own files, with any others last.
+  std::ranges::stable_sort(columns, {}, [&](const auto& column) {
+    return static_cast<size_t>(publication_.schema->GetFieldIndex(column->name()));
+  });
 
   // Every file is looked at before any is copied.
-  std::map<State::Files::key_type, std::string> originals;
+  struct Original {
+    std::string partition_value;
+    Names blanks;
+    bool has_stand_in = false;
+  };
+  std::map<State::Files::key_type, Original> originals;
   for (const auto& [key, add] : state.files) {
     const Json value = add.at("partitionValues").value(publication_.partition_key, Json());
-    if (value == publication_.partition_value || !MayHaveStandIns(key.first)) continue;
+    if (value == publication_.partition_value) continue;
+    Original original{value.is_null() ? "" : value.get<std::string>()};
+    const Names left_out = UntypedIn(add);
     for (const auto& column : stand_ins) {
+      const auto own = after->GetFieldByName(column->name());
+      const bool changes = !column->Equals(own);
+      if (!changes && !left_out.contains(column->name())) continue;
       const auto look = std::pair(key, column->name());
-      if (!contents_.contains(look)) contents_.emplace(look, ContentOf(key.first, add, column));
-      if (contents_.at(look) == Content::kValues)
-        throw MisfitError(after->GetFieldByName(column->name())->ToString(), column->ToString(), url_);
-      if (contents_.at(look) == Content::kNulls)
-        originals[key] = value.is_null() ? "" : value.get<std::string>();
+      if (MayHaveStandIns(key.first) && !contents_.contains(look))
+        contents_.emplace(look, ContentOf(key.first, add, column));
+      const Content content = MayHaveStandIns(key.first) ? contents_.at(look) : Content::kAbsent;
+      if (changes && content == Content::kValues)
+        throw MisfitError(own->ToString(), column->ToString(), url_);
+      if (content == Content::kAbsent ? left_out.contains(column->name()) : changes)
+        original.blanks.insert(column->name());
+      original.has_stand_in |= changes && content == Content::kNulls;
     }
+    if (!original.blanks.empty()) originals[key] = std::move(original);
   }
   std::map<State::Files::key_type, NewFile> copies;
-  for (const auto& [key, value] : originals) copies[key] = Copy(key.first, value, arrow::Schema(others));
+  for (const auto& [key, original] : originals) {
+    try {
+      NewFile copy = Copy(key.first, original.partition_value, arrow::Schema(columns), original.blanks);
+      copies[key] = std::move(copy);
+    } catch (const Error& error) {
+      // Delta's readers need no such copy, so another partition's lost or damaged file fails no job.
+      if (original.has_stand_in || error.kind() != ErrorKind::kInput) throw;
+    }
+  }
   return copies;
 }
 
@@ -136,11 +191,12 @@ ObjectInfo Retyping::Find(const std::string& path) const {
 }
 
 NewFile Retyping::Copy(const std::string& original, const std::string& partition_value,
-                       const arrow::Schema& columns) {
+                       const arrow::Schema& columns, const Names& blanks) {
   // One name has one content, so a retry or a rival may write it again.
   const std::string source = UrlOf(original);
-  const uint64_t name = Hash(source.substr(IsWithin(source, url_) ? url_.size() : 0),
-                             Hash(FormatSchema(columns), Hash(std::string_view(ARROW_VERSION_STRING))));
+  const uint64_t name =
+      Hash(source.substr(IsWithin(source, url_) ? url_.size() : 0),
+           Hash(FormatSchema(columns) + Json(blanks).dump(), Hash(std::string_view(ARROW_VERSION_STRING))));
   const std::string path = std::format(
       "{}/{}={}/{}{:016x}.pq", DataFolder(publication_.job_id), publication_.partition_key,
       partition_value.empty() ? "__HIVE_DEFAULT_PARTITION__" : arrow::util::UriEscape(partition_value),
@@ -148,7 +204,7 @@ NewFile Retyping::Copy(const std::string& original, const std::string& partition
   if (const auto made = copies_.find(path); made != copies_.end()) return made->second;
   const std::string url = std::format("{}/{}", url_, path);
   const auto upload = store_.StartUpload(url);
-  NewFile copy = publication_.convert(Find(original), columns, *upload);
+  NewFile copy = publication_.convert(Find(original), columns, blanks, *upload);
   // To a job that reads the table, a published file that is written again has changed.
   if (store_.Stat(url) && FindPublished(store_, url_, publication_))
     throw Error(ErrorKind::kUnavailable, "another process has committed the job meanwhile", "try again");

@@ -11,6 +11,9 @@
 
 namespace nearjoin::delta {
 
+// Tags an `add` with the columns that its file leaves out for want of a type.
+void NoteUntyped(Json& add, const arrow::Schema& columns);
+
 // Call its methods inside Parsing. It reads and copies no file twice, so that a job which has lost the race
 // for a version is quick enough to win the next.
 class Retyping {
@@ -22,9 +25,9 @@ class Retyping {
   // Throws kUsage if it does not fit them, and kInput if a value does not.
   Publication Fitted(const PinnedOutput& table);
 
-  // Another tool writes every column into its files, even one that has only a stand-in type. Where `schema`
-  // gives that column its own, such a file is copied without it. Returns the copies, by the files that they
-  // replace. Throws kUsage if a file has a value there, in a row that is not deleted.
+  // A job leaves out a column that has only a stand-in type, and another tool writes it in that type. Where
+  // `schema` gives that column its own, either file is copied with nulls of it. Returns the copies, by the
+  // files that they replace. Throws kUsage if a file has a value there, in a row that is not deleted.
   std::map<State::Files::key_type, NewFile> WithoutStandIns(const State& state, const std::string& schema);
 
   // Throws kInput if a copy has been deleted, as by another tool's vacuum.
@@ -38,7 +41,8 @@ class Retyping {
                     const std::shared_ptr<arrow::Field>& column) const;
   std::string UrlOf(const std::string& path) const;
   ObjectInfo Find(const std::string& path) const;
-  NewFile Copy(const std::string& original, const std::string& partition_value, const arrow::Schema& columns);
+  NewFile Copy(const std::string& original, const std::string& partition_value, const arrow::Schema& columns,
+               const Names& blanks);
 
   Store& store_;
   const std::string& url_;

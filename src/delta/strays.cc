@@ -241,6 +241,22 @@ void RequireSomeFiles(Store& store, const State& state) {
               "restore the files. If the table was dropped, or they are lost for good, delete _delta_log");
 }
 
+bool AreOnlyLateEntries(Store& store, const std::string& url, const std::set<int64_t>& entries) {
+  const State none{.url = url};
+  const auto is_late = [&](int64_t version) {
+    const std::string entry = GetEntry(store, url, version).value_or("");
+    const Json table = TableNamedBy(entry);
+    if (!table.is_object() || HasParts(store, none, table.at("firstJob"))) return false;
+    State named{.detail = Detail::kFiles, .url = url};
+    Advance(named, entry);
+    return !HasFile(store, named, /*exists=*/true);
+  };
+  static const std::set<std::string_view> of_a_first_job = {kLogFolder,   kDataRoot,   kCompanionRoot,
+                                                            kStateFolder, kNoticeName, kJobMarkerName};
+  return !entries.contains(0) && std::ranges::all_of(entries, is_late) &&
+         std::ranges::includes(of_a_first_job, store.ListNames(url)) && !HasUnloggedJob(store, none);
+}
+
 bool HasUnloggedJob(Store& store, const State& state) {
   const std::vector<JobTag> tags = JobTags(state);
   const auto is_unlogged = [&](const std::string& job_id) {

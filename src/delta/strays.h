@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,10 @@ void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpo
 // and all are gone.
 bool MayBeOnlyLateWrites(Store& store, const State& state);
 void RequireSomeFiles(Store& store, const State& state);
+
+// Whether a log with only these entries, and no checkpoint, is all that has come of a dropped table. One that
+// has lost its other entries has files beside it.
+bool AreOnlyLateEntries(Store& store, const std::string& url, const std::set<int64_t>& entries);
 
 // Whether the table has the files of a job that has ended, and that `state` lacks. Its entry may be lost.
 bool HasUnloggedJob(Store& store, const State& state);

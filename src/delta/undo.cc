@@ -9,6 +9,7 @@
 #include "delta/ownership.h"
 #include "delta/replay.h"
 #include "delta/strays.h"
+#include "store/url.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -32,6 +33,22 @@ std::string RestoringActions(const State& state, const State& earlier, int64_t n
 }
 
 }  // namespace
+
+std::optional<std::string> FindLostFile(Store& store, const std::string& url, const std::string& job_id,
+                                        int64_t version) {
+  const std::vector<ObjectInfo> files = store.List(std::format("{}/{}", url, DataFolder(job_id)));
+  std::optional<std::string> lost;
+  Parsing(url, [&] {
+    ParseActions(
+        GetEntry(store, url, version).value_or(""), [&](const std::string& kind, const Json& fields) {
+          const std::string path = kind == "add" ? DecodePath(fields.at("path").get<std::string>()) : "";
+          if (IsWithin(path, DataFolder(job_id)) &&
+              !std::ranges::binary_search(files, std::format("{}/{}", url, path), {}, &ObjectInfo::url))
+            lost = path;
+        });
+  });
+  return lost;
+}
 
 bool UndoIfBroken(Store& store, const std::string& url, const std::string& job_id, int64_t version,
                   int64_t now_ms) {

@@ -12,12 +12,14 @@
 #include <set>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "delta/deletion_vector.h"
 #include "delta/layout.h"
 #include "delta/schema.h"
 #include "index/row_sums.h"
+#include "partition/task_io.h"
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "table/file/types.h"
@@ -91,6 +93,12 @@ Snapshot OpenByFooters(Store& store, const StoredIndex& index, Pool& pool) {
   spec.set_version(index.table.version);
   spec.set_id_column(kSourceRowColumn);
   return OpenSnapshotWithoutVectors(store, spec, pool);
+}
+
+// Of the lists or the manifest. Another attempt's would differ both in its content and in its checksum.
+bool IsDamagedCopy(const std::string& name, std::string_view stored, std::string_view own) {
+  const size_t border = name == kListsFile ? own.size() - sizeof(uint64_t) : own.find(',');
+  return stored.starts_with(own.substr(0, border)) != stored.ends_with(own.substr(border));
 }
 
 }  // namespace
@@ -290,13 +298,25 @@ void AppendFile(Snapshot& table, DataFile file) {
   *table.add_files() = std::move(file);
 }
 
-void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+bool WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt) {
-  Part& part = *receipt.add_parts();
-  part.set_path(std::format("{}/{}", CompanionFolder(plan), name));
-  part.set_size(bytes.size());
-  part.set_is_companion(true);
-  store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
+  WrittenPart written{.crc = Crc32(bytes)};
+  written.part.set_path(std::format("{}/{}", CompanionFolder(plan), name));
+  written.part.set_size(bytes.size());
+  written.part.set_is_companion(true);
+  const std::string url = PartRoot(plan) + "/" + written.part.path();
+  const auto first = store.PutIfAbsent(url, bytes) ? std::nullopt : store.Get(url);
+  const bool differs = first && *first != bytes;
+  const bool stays =
+      differs && (name == kListsFile || name == kManifestFile) && !IsDamagedCopy(name, *first, bytes);
+  if (stays) {
+    written.part.set_size(first->size());
+    written.crc = Crc32(*first);
+  } else if (differs) {
+    store.Put(url, bytes);
+  }
+  written.AddTo(receipt);
+  return !stays;
 }
 
 }  // namespace nearjoin

@@ -107,8 +107,9 @@ Batch ReadStoredRows(Store& store, const Snapshot& table, const RowRange& range)
 Snapshot BlankIndexTable(const std::string& url, const arrow::FieldVector& columns, const Snapshot* base);
 void AppendFile(Snapshot& table, DataFile file);
 
-// Writes one of the job's companions, unless an earlier attempt has.
-void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+// Writes one of the job's companions. An earlier attempt's other lists or manifest stay. It then returns
+// false, and the caller must read those, which checks them.
+bool WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt);
 
 // The content of kListsFile. Reading throws kInput if it is missing or damaged.

@@ -84,11 +84,9 @@ TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, co
   std::optional<StoredLists> earlier;
   if (!index.earlier_lists_url().empty()) earlier = ReadLists(resources.store, index.earlier_lists_url());
   TrainedLists trained = Train(plan, inputs, std::move(earlier), resources.pool);
-  WriteCompanion(resources.store, plan, kListsFile, SealLists(trained.stored()), receipt);
   // An attempt by an earlier version may have stored other lists, and those are the ones that readers get.
-  StoredLists first = ReadLists(resources.store, CompanionUrl(plan, kListsFile));
-  if (first.SerializeAsString() != trained.stored().SerializeAsString()) {
-    *trained.mutable_stored() = std::move(first);
+  if (!WriteCompanion(resources.store, plan, kListsFile, SealLists(trained.stored()), receipt)) {
+    *trained.mutable_stored() = ReadLists(resources.store, CompanionUrl(plan, kListsFile));
     trained.set_kept(false);
   }
   WriteCentroids(plan, trained.stored(), resources.store, receipt);
@@ -96,7 +94,8 @@ TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, co
 }
 
 void CopyLists(const Plan& plan, const StoredLists& lists, Store& store, Receipt& receipt) {
-  WriteCompanion(store, plan, kListsFile, SealLists(lists), receipt);
+  if (!WriteCompanion(store, plan, kListsFile, SealLists(lists), receipt))
+    ReadLists(store, CompanionUrl(plan, kListsFile));
   WriteCentroids(plan, lists, store, receipt);
 }
 
@@ -137,12 +136,13 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
     manifest.set_drift(manifest.drift() + DriftOf(plan, findings, sums, inputs[2], resources.pool));
   *manifest.mutable_run_keys() =
       KeepsRuns(plan, findings) ? plan.index().earlier().run_keys() : deal.first_keys();
-  WriteCompanion(store, plan, kManifestFile, ToJson(manifest), receipt);
   // Readers get the first attempt's manifest, so the runs must fit that one. They use no earlier version's.
-  IndexManifest first;
-  if (!ReadRecord(store, CompanionUrl(plan, kManifestFile), first))
-    throw Error(ErrorKind::kInput, CompanionUrl(plan, kManifestFile) + " was just written, and is gone");
-  if (first.format_version() == kIndexVersion) manifest = std::move(first);
+  if (!WriteCompanion(store, plan, kManifestFile, ToJson(manifest), receipt)) {
+    IndexManifest first;
+    if (!ReadRecord(store, CompanionUrl(plan, kManifestFile), first))
+      throw Error(ErrorKind::kInput, CompanionUrl(plan, kManifestFile) + " was just written, and is gone");
+    if (first.format_version() == kIndexVersion) manifest = std::move(first);
+  }
   Require(HasRowsOfEachFile(manifest), "an index to have read all rows of each base file");
   receipt.set_index_balance(TotalOf(manifest).hashes());
   *deal.mutable_first_keys() = manifest.run_keys();

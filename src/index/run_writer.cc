@@ -1,10 +1,13 @@
 #include "index/run_writer.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/arrow_status.h"
+#include "base/free_memory.h"
 #include "base/hash.h"
 #include "base/ragged.h"
 #include "delta/deletion_vector.h"
@@ -43,6 +46,30 @@ Batch WithDigests(const Batch& rows) {
   for (std::vector<uint64_t>* half : {&digests.high, &digests.low})
     columns.push_back(Unwrap(ToArray(std::move(*half))->View(arrow::int64())));
   return ToBatch(std::move(columns));
+}
+
+// The plan has no room for the copies that Parquet's writer makes of a page, which holds at least one value.
+void RequireRoom(const Plan& plan, const std::vector<Batch>& batches, bool is_alone) {
+  constexpr uint64_t kCopiesOfPage = 3;  // Encoded, with its levels, and compressed.
+  constexpr uint64_t kUsualPageBytes = kMiB;
+  uint64_t bytes = 0;
+  uint64_t longest = 0;
+  for (const Batch& rows : batches) {
+    bytes += BytesToCopy(rows);
+    for (const uint64_t row : BytesOfEachRow(*rows)) longest = std::max(longest, row);
+  }
+  const uint64_t spare = plan.fleet().memory_bytes() / 8 / std::max(plan.layout().blocks_per_worker(), 1U);
+  if (longest <= kUsualPageBytes || kCopiesOfPage * longest <= spare) return;
+  // The rows are sorted, and then encoded.
+  const uint64_t needed = 2 * bytes + kCopiesOfPage * longest;
+  const uint64_t lacking = is_alone ? MemoryClaim(needed).lacking_bytes().value_or(0) : needed;
+  if (lacking == 0) return;
+  throw NoRoom(
+      ErrorKind::kUsage,
+      std::format("the job does not fit: it needs {} MiB to write a row of {} MiB with its neighbours, and "
+                  "has {} MiB for that",
+                  DivideUp(needed, kMiB), longest / kMiB, (needed - std::min(needed, lacking)) / kMiB),
+      "raise --memory, or leave that column out of --base-columns");
 }
 
 // Every batch of rows here has the columns of IndexColumn.
@@ -97,8 +124,9 @@ class RunWriter {
       Rewrite(run.ReadRowsFrom(kept_rows), std::span(present).subspan(kept_rows));
   }
 
-  void Finish(const Matrix& centroids) {
+  void Finish(const Matrix& centroids, bool is_alone) {
     if (unwritten_.empty()) return;
+    RequireRoom(plan_, unwritten_, is_alone);
     Batch rows = Concatenate(std::exchange(unwritten_, {}));
     if (rows->num_rows() == 0) return;
     rows = WithDigests(Sorted(rows));
@@ -113,10 +141,12 @@ class RunWriter {
                                     CodeColumn(MetricOf(plan_.spec()), vectors, lists, centroids)));
     }
     const IndexFileName name{run_, lists.front(), lists.back(), lists.size(), RowsPerGroup(*rows), bytes};
-    Part& part = *receipt_.add_parts();
-    files_.Write(store_,
-                 [&](Store& store) { part = WritePart(store, plan_, name.Format(attempt_), *rows, schema); });
-    part.set_stats(name.Stats());
+    WrittenPart written;
+    files_.Write(store_, [&](Store& store) {
+      written = WritePart(store, plan_, name.Format(attempt_), *rows, schema);
+    });
+    written.part.set_stats(name.Stats());
+    written.AddTo(receipt_);
   }
 
  private:
@@ -215,7 +245,7 @@ uint32_t RunOfSpare(const Plan& plan, const StoredDeal& deal, uint32_t task) {
 }  // namespace
 
 void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
-              uint64_t attempt, const IndexFiles& files, Store& store, Receipt& receipt) {
+              uint64_t attempt, const IndexFiles& files, Store& store, Receipt& receipt, bool is_alone) {
   if (task >= RunsOf(plan) && inputs.empty()) return;
   const bool is_spare = task >= RunsOf(plan) && KeepsRuns(plan, findings);
   const Batch moved_rows = !is_spare && MatchesRows(plan, findings) ? inputs.front() : nullptr;
@@ -225,7 +255,7 @@ void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::sp
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }
   if (!is_spare && KeepsRuns(plan, findings)) writer.Refresh(moved_rows);
-  writer.Finish(CentroidsOf(findings.lists().tree()));
+  writer.Finish(CentroidsOf(findings.lists().tree()), is_alone);
 }
 
 }  // namespace nearjoin

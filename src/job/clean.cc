@@ -117,8 +117,8 @@ class Records {
     if (!plan || RunIdOf(*plan) != run_id) {
       if (IsDeadDraft(files, plan.has_value())) return -1;
       // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
-      // ending.
-      return is_local() && HasFailed(run_id) ? std::optional(0) : std::nullopt;
+      // ending, or at least a note.
+      return is_local() && HasFailed(run_id, files) ? std::optional(0) : std::nullopt;
     }
     if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return std::nullopt;
     const auto ending = ledger_.ReadEnding(*plan);
@@ -129,14 +129,16 @@ class Records {
   }
 
   // Or was cancelled, or given up.
-  bool HasFailed(const std::string& run_id) const {
+  bool HasFailed(const std::string& run_id, std::span<const ObjectInfo> files) const {
     if (given_up_.contains(run_id)) return true;
     Plan run;
     run.set_job_id(JobOfRunId(run_id));
     run.set_run_id(run_id);
     const auto ending = ledger_.ReadEnding(run);
-    return ending && ending->run_id() == run_id &&
-           (ending->state() == JobStatus::FAILED || ending->state() == JobStatus::CANCELLED);
+    if (ending && ending->run_id() == run_id)
+      return ending->state() == JobStatus::FAILED || ending->state() == JobStatus::CANCELLED;
+    const auto is_note = [](const ObjectInfo& file) { return file.url.ends_with(delta::kOrphanMarker); };
+    return std::ranges::any_of(files, is_note) && std::ranges::none_of(files, delta::IsJobMarker);
   }
 
   std::optional<int64_t> OldestInUse() const {

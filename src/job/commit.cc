@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <format>
-#include <map>
 
-#include "base/arithmetic.h"
 #include "index/index_format.h"
 #include "job/commit_steps.h"
 #include "job/empty_input.h"
@@ -20,7 +18,6 @@
 #include "plan/status.h"
 #include "plan/steps.h"
 #include "store/url.h"
-#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -167,12 +164,19 @@ class Committer {
 
   // The marker comes first, as it is deleted once the job is published and its ending stored.
   void LookForEnding() {
+    std::optional<JobStatus> published;
     UseOutput([&] {
       const bool sees_output = SeesOutput(store_, plan_);
-      Settle(sees_output ? output_->FindPublished() : FindOnShare(plan_, *output_));
+      published = sees_output ? output_->FindPublished() : FindOnShare(plan_, *output_);
       if (!sees_output) throw UnseenOutputError(plan_);
     });
-    Settle(ledger_.ReadEnding(plan_));
+    const auto ending = ledger_.ReadEnding(plan_);
+    // Its publisher may have died before its last look at the files.
+    if (published && !ending && !output_fault_) {
+      UseOutput([&] { output_->UndoIfVacuumed(published->report().version(), options_.now_us); });
+      if (output_fault_) published = output_->FindPublished();
+    }
+    Settle(ending ? ending : published);
   }
 
   void CheckInputs() {
@@ -378,65 +382,6 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   outcome.set_partition_schema(plan.partition_schema());
   *outcome.mutable_status() = std::move(status);
   return outcome;
-}
-
-std::set<std::string> MissingParts(Store& store, const Plan& plan,
-                                   const google::protobuf::RepeatedPtrField<Part>& parts) {
-  const std::string root = PartRoot(plan);
-  const std::string folder = PartFolder(plan);
-  const std::string companions = CompanionFolder(plan);
-  std::map<std::string, uint64_t> sizes;
-  for (const std::string& own : {folder, companions}) {
-    if (std::ranges::none_of(parts, [&](const Part& part) { return IsWithin(part.path(), own); })) continue;
-    for (const ObjectInfo& file : store.List(std::format("{}/{}", root, own)))
-      sizes[file.url.substr(root.size() + 1)] = file.size;
-  }
-  std::set<std::string> missing;
-  for (const Part& part : parts) {
-    // An index refresh keeps files of earlier jobs, which no task could write again.
-    if (!IsWithin(part.path(), folder) && !IsWithin(part.path(), companions)) continue;
-    const auto found = sizes.find(part.path());
-    // Receipts give no size for companions, which carry their own checks.
-    if (found == sizes.end() || (!part.is_companion() && found->second != part.size()))
-      missing.insert(part.path());
-  }
-  return missing;
-}
-
-std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts) {
-  if (plan.has_opening()) return {};
-  google::protobuf::RepeatedPtrField<Part> parts;
-  for (const Receipt& receipt : receipts) parts.MergeFrom(receipt.parts());
-  const std::set<std::string> missing = MissingParts(store, plan, parts);
-  const auto is_missing = [&](const Part& part) { return missing.contains(part.path()); };
-  std::vector<Task> tasks;
-  for (const Receipt& receipt : receipts) {
-    if (std::ranges::any_of(receipt.parts(), is_missing)) tasks.push_back(receipt.task());
-  }
-  return tasks;
-}
-
-std::vector<Task> TasksWithDamagedParts(Store& store, const Plan& plan, std::span<const Receipt> receipts,
-                                        Pool& store_pool) {
-  constexpr uint64_t kCheckedTableBytes = 1024 * kMiB;
-  if (plan.has_opening() || plan.has_index()) return {};
-  const auto url_of = [root = PartRoot(plan)](const Part& part) { return root + "/" + part.path(); };
-  std::vector<std::string> urls;
-  uint64_t bytes = 0;
-  for (const Receipt& receipt : receipts) {
-    for (const Part& part : receipt.parts()) {
-      bytes += part.size();
-      if (part.rows() > 0 && (plan.spec().single_file() || bytes <= kCheckedTableBytes))
-        urls.push_back(url_of(part));
-    }
-  }
-  const std::set<std::string> damaged = FindDamagedParts(store, urls, store_pool);
-  const auto is_damaged = [&](const Part& part) { return damaged.contains(url_of(part)); };
-  std::vector<Task> tasks;
-  for (const Receipt& receipt : receipts) {
-    if (std::ranges::any_of(receipt.parts(), is_damaged)) tasks.push_back(receipt.task());
-  }
-  return tasks;
 }
 
 bool SeesOutput(Store& store, const Plan& plan) {

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 
@@ -20,16 +19,6 @@ Outcome Failed(JobStatus status, const Failure& failure);
 
 // A proposal to commit, from one receipt for each task, in order. It adds their rows to the report.
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status);
-
-// The paths of those of the job's own parts that the store does not show at their size.
-std::set<std::string> MissingParts(Store& store, const Plan& plan,
-                                   const google::protobuf::RepeatedPtrField<Part>& parts);
-// The tasks that report such a part. They must be done again before anyone proposes to commit.
-std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
-// The same for a join's parts that fail their checksums. It reads all those of one file, and a bounded number
-// of bytes of a table, which may be far more than one node can read.
-std::vector<Task> TasksWithDamagedParts(Store& store, const Plan& plan, std::span<const Receipt> receipts,
-                                        Pool& store_pool);
 
 // Whether this node finds the marker that the plan's author left in the output. If not, it must neither run
 // the job nor commit it.

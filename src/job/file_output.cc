@@ -207,6 +207,7 @@ class FileOutput : public Output {
   // As in delta/attempts.h, with the side folder for a table. Each attempt notes the version that it
   // replaces. It may land for as long as the file has that version, unless the store has turned it down.
   void Swap(Upload& upload, const std::string& replaced, int64_t now_us) const {
+    RequireBesideMarker(upload);
     const int64_t number = std::max(now_us, delta::LatestAttempt(store_.List(Companions())) + 1);
     const std::string note = std::format("{}/{}{}", Companions(), delta::kAttemptPrefix, number);
     store_.Put(note, replaced + replaced);
@@ -217,6 +218,14 @@ class FileOutput : public Output {
       if (error.kind() != ErrorKind::kUnavailable) store_.Delete(note);
       throw;
     }
+  }
+
+  // The upload may have begun while the share was away.
+  void RequireBesideMarker(Upload& upload) const {
+    // An earlier release's parts, or those for a link that has been changed, lie elsewhere.
+    if (IsS3(url_) || plan_.side_folder() != FindSideFolder(plan_.spec())) return;
+    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+    upload.RequireNeighbour(JobMarkerUrl(plan_).substr(plan_.side_folder().rfind('/') + 1));
   }
 
   // A full disk is worth waiting for, unless it is too small for the old file, the parts and the new file.

@@ -11,6 +11,7 @@
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/offer.pb.h"
+#include "job/stored_parts.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"

@@ -44,6 +44,9 @@ class Output {
   virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
   // The job's ending, if the output itself proves that the job was published there.
   virtual std::optional<JobStatus> FindPublished() const = 0;
+  // Of a published job that has not ended. Takes that version back, and throws, if its files have been
+  // deleted.
+  virtual void UndoIfVacuumed(int64_t /*version*/, int64_t /*now_us*/) const {}
   // Whether what it shows has none of its rows beside it, as after a write to a bare mount point.
   virtual bool IsBare() const { return false; }
   // Whether a write that would publish the job has begun, and may still land.

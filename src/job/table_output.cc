@@ -19,6 +19,7 @@
 #include "job/input_notes.h"
 #include "job/output.h"
 #include "job/recorded_attempts.h"
+#include "job/stored_parts.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
@@ -101,14 +102,16 @@ class TableOutput : public Output {
             {part.path(), part.size(), part.rows(), part.stats(), part.deletion_vector()});
       }
     }
-    publication.convert = [&](const ObjectInfo& file, const arrow::Schema& columns, Upload& upload) {
-      const auto [bytes, rows] = ConvertParquet(store_, file, columns, upload);
+    publication.convert = [&](const ObjectInfo& file, const arrow::Schema& columns,
+                              const delta::Names& blanks, Upload& upload) {
+      const auto [bytes, rows] = ConvertParquet(store_, file, columns, upload, blanks);
       return delta::NewFile{.size = bytes, .rows = rows};
     };
     publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
     publication.around_entry = [&](int64_t version, const std::function<void()>& write) {
       // The decision may be old, and another tool's vacuum may have come since.
-      if (const auto vacuumed = FindVacuumed(outcome)) throw Error(*vacuumed);
+      if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty())
+        throw VacuumedError(*missing.begin());
       delta::MakeAttempt(store_, delta::NoteOfAttempt(url_, RunIdOf(plan_), version), now_us, [&] {
         AttemptOnRecord(store_, plan_, now_us, [&] {
           if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
@@ -120,9 +123,7 @@ class TableOutput : public Output {
       RequireOnShare(store_, plan_, [&] {
         return NoteAt(store_, url_, *version, "nearjoinJobId") == RunIdOf(plan_) || FindPublished();
       });
-      if (const auto vacuumed = FindVacuumed(outcome);
-          vacuumed && delta::UndoIfBroken(store_, url_, RunIdOf(plan_), *version, publication.now_ms))
-        throw Error(*vacuumed);
+      UndoIfVacuumed(*version, now_us);
       status.mutable_report()->set_version(*version);
     } else {
       status.set_state(JobStatus::SUPERSEDED);
@@ -141,6 +142,12 @@ class TableOutput : public Output {
     status.set_progress(1);
     status.mutable_report()->set_version(*version);
     return status;
+  }
+
+  void UndoIfVacuumed(int64_t version, int64_t now_us) const override {
+    const auto lost = delta::FindLostFile(store_, url_, RunIdOf(plan_), version);
+    if (lost && delta::UndoIfBroken(store_, url_, RunIdOf(plan_), version, now_us / 1000))
+      throw VacuumedError(*lost);
   }
 
   bool IsBare() const override {
@@ -178,12 +185,9 @@ class TableOutput : public Output {
   }
 
  private:
-  std::optional<Error> FindVacuumed(const Outcome& outcome) const {
-    const auto missing = MissingParts(store_, plan_, outcome.parts());
-    if (missing.empty()) return std::nullopt;
-    return Error(ErrorKind::kInput,
-                 std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
-                 "run the job again, and give VACUUM a retention that is longer than any job");
+  Error VacuumedError(const std::string& path) const {
+    return {ErrorKind::kInput, std::format("{}/{} was deleted before the job could commit it", url_, path),
+            "run the job again, and give VACUUM a retention that is longer than any job"};
   }
 
   std::optional<Report> ReportAt(int64_t version) const {

@@ -4,7 +4,9 @@
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
+#include "base/checksum.h"
 #include "base/hash.h"
+#include "delta/layout.h"
 #include "exchange/product.h"
 #include "plan/file_room.h"
 #include "plan/folders.h"
@@ -45,6 +47,16 @@ void RequireRoom(const Plan& plan, const Snapshot& table, const RowRange& range,
   if (BytesToCopy(DropColumns(rows.batch, 0, Rows::kId)) <= most) return;
   throw Error(ErrorKind::kUsage, DoesNotFit(DescribeRows(table, range), most).what(),
               "raise --memory, or spread the long values over the table");
+}
+
+// The records of a job without a cluster go with its table. A clean-up could then not tell later parts from
+// those of a table that is being restored.
+void NoteLostMarker(Store& store, const Plan& plan) {
+  const JobSpec& spec = plan.spec();
+  if (spec.single_file() || spec.has_iceberg() || plan.state_url() != LocalStateUrl(spec) ||
+      store.Stat(JobMarkerUrl(plan)))
+    return;
+  store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker), "");
 }
 
 }  // namespace
@@ -101,8 +113,16 @@ Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapsh
   return rows;
 }
 
-Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
-               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring, Pool* pool) {
+uint64_t ChecksumOfPart(const Part& part, uint32_t crc) { return Hash(part.path(), crc); }
+
+void WrittenPart::AddTo(Receipt& receipt) const {
+  *receipt.add_parts() = part;
+  receipt.set_parts_checksum(receipt.parts_checksum() + ChecksumOfPart(part, crc));
+}
+
+WrittenPart WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
+                      const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring,
+                      Pool* pool) {
   // A column that has no type yet is in no file, so that a later partition can give it one.
   std::vector<int> typed;
   arrow::FieldVector fields;
@@ -117,13 +137,14 @@ Part WritePart(Store& store, const Plan& plan, const std::string& name, const ar
   part.set_path(std::format("{}/{}.pq", PartFolder(plan), name));
   part.set_size(bytes.size());
   part.set_rows(rows.num_rows());
+  NoteLostMarker(store, plan);
   try {
     store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) RequireDiskForFile(store, plan, part);
     throw;
   }
-  return part;
+  return {std::move(part), Crc32(bytes)};
 }
 
 }  // namespace nearjoin

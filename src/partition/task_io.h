@@ -38,9 +38,19 @@ ReadingRoom RoomForReads(const Plan& plan);
 Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapshot& table,
                  const RowRange& range, Receipt& receipt);
 
+// `crc` is the Crc32 of all its bytes.
+uint64_t ChecksumOfPart(const Part& part, uint32_t crc);
+
+struct WrittenPart {
+  Part part;
+  uint32_t crc = 0;
+
+  void AddTo(Receipt& receipt) const;
+};
+
 // `name` is unique to the attempt. See EncodeParquet for the rest.
-Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
-               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring = "",
-               Pool* pool = nullptr);
+WrittenPart WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
+                      const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring = "",
+                      Pool* pool = nullptr);
 
 }  // namespace nearjoin

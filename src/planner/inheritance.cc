@@ -118,6 +118,7 @@ void Inheritance::HandTo(Plan& next) const {
     sum.mutable_task()->set_index(block.back()->task().index());
     for (const Receipt* receipt : block) {
       sum.mutable_parts()->MergeFrom(receipt->parts());
+      sum.set_parts_checksum(sum.parts_checksum() + receipt->parts_checksum());
       sum.mutable_keys()->MergeFrom(receipt->keys());
       sum.set_queries(sum.queries() + receipt->queries());
       sum.set_queries_cut_off(sum.queries_cut_off() + receipt->queries_cut_off());

@@ -273,6 +273,14 @@ class FileUpload final : public Upload {
     }
   }
 
+  void RequireNeighbour(const std::string& path) override {
+    const Descriptor folder(entry_.path().parent_path(), O_PATH | O_DIRECTORY);
+    struct stat status{};
+    for (const fs::path& name : {fs::path(temporary_).filename(), fs::path(path)}) {
+      if (fstatat(folder.fd(), name.c_str(), &status, 0) != 0) Fail("write", path_, ENOENT);
+    }
+  }
+
   void Finish() override {
     Sync();
     // One that another upload has removed must not remove that one's in turn.

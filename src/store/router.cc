@@ -81,6 +81,9 @@ class RoutedUpload final : public Upload {
   void Append(std::string_view bytes) override {
     Call([bytes](Upload& upload) { upload.Append(bytes); });
   }
+  void RequireNeighbour(const std::string& path) override {
+    Call([path](Upload& upload) { upload.RequireNeighbour(path); });
+  }
   void Finish() override {
     Call(&Upload::Finish, std::chrono::duration<double>(Clock::now() - began_).count());
   }

@@ -46,6 +46,9 @@ class Upload {
  public:
   virtual ~Upload() = default;
   virtual void Append(std::string_view bytes) = 0;
+  // Throws a passing fault unless the very folder that takes the upload has this relative path. A bare mount
+  // point lacks it, whenever the share comes and goes.
+  virtual void RequireNeighbour(const std::string& /*path*/) {}
   virtual void Finish() = 0;
 };
 

@@ -104,8 +104,9 @@ Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Ba
   const auto run_in = [&](ReadingRoom& room) {
     return Keep(task, Named(kind, Perform(task, findings, inputs, attempt, is_at_risk, room)), findings);
   };
-  if (!plan_.has_index() || (kind != Step::READ_BASE && kind != Step::DIGEST_BASE)) return run_in(room_);
-  // A build holds no stripe, so a chunk of long rows can have the memory of the other reads too.
+  if (!plan_.has_index() || (kind != Step::READ_BASE && kind != Step::DIGEST_BASE && kind != Step::WRITE_RUN))
+    return run_in(room_);
+  // A build holds no stripe, so a chunk or a run of long rows can have the memory of the other tasks too.
   try {
     return build_reads_.Together([&] { return run_in(room_); });
   } catch (const NoRoom&) {
@@ -181,7 +182,8 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::CALIBRATE:
       return ChooseProbes(findings, input);
     case Step::WRITE_RUN:
-      WriteRun(plan_, task.index(), findings, inputs, attempt, *built_files_, resources_.store, receipt);
+      WriteRun(plan_, task.index(), findings, inputs, attempt, *built_files_, resources_.store, receipt,
+               room.is_of_free_memory());
       break;
     default:
       Require(false, "a task that is not a block");
@@ -500,8 +502,8 @@ void Work::DeleteWaypoints(const std::vector<std::string>& urls) const {
   });
 }
 
-Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
-                      const std::vector<Batch>& carried, uint64_t attempt) const {
+WrittenPart Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
+                             const std::vector<Batch>& carried, uint64_t attempt) const {
   const auto schema = ResultSchema(plan_);
   return WritePart(resources_.store, plan_, std::format("{:07}-{:016x}", task.index(), attempt),
                    *ResultRows(plan_.spec(), block, slice, carried, *schema), schema, kBaseIdColumn, &pool());

@@ -76,8 +76,8 @@ class Work {
   // Any that stay go at the job's end.
   void DeleteWaypoints(const std::vector<std::string>& urls) const;
 
-  Part WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
-                  const std::vector<Batch>& carried, uint64_t attempt) const;
+  WrittenPart WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
+                         const std::vector<Batch>& carried, uint64_t attempt) const;
   // Ends a block's task, once the block has met every stripe of its step and has written any slices.
   Yield CloseBlock(const Task& task, const Block& block, const Findings& findings) const;
 

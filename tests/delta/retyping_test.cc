@@ -45,8 +45,10 @@ class Retypings : public testing::Test {
     job.schema = arrow::schema({arrow::field("id", type)});
     job.partition_key = "day";
     job.partition_value = id;
-    job.convert = [this](const ObjectInfo& /*file*/, const arrow::Schema& columns, Upload& upload) {
+    job.convert = [this](const ObjectInfo& file, const arrow::Schema& columns, const Names& /*blanks*/,
+                         Upload& upload) {
       ++conversions;
+      compacted_conversions += file.url.ends_with(".parquet") ? 1 : 0;
       upload.Append(columns.ToString());
       return NewFile{.size = columns.ToString().size(), .rows = 1};
     };
@@ -73,6 +75,7 @@ class Retypings : public testing::Test {
 
   WatchedStore store;
   int conversions = 0;
+  int compacted_conversions = 0;
 };
 
 TEST_F(Retypings, AJobThatLosesEachRaceConvertsItsFilesOnce) {
@@ -102,7 +105,7 @@ TEST_F(Retypings, ACommitThatCopiesManyFilesEndsWhileOthersKeepCommitting) {
   EXPECT_TRUE(Publish(store, kTable, job));
   EXPECT_GT(rivals, 0);
   EXPECT_LT(rivals, kMostRivals);
-  EXPECT_EQ(conversions, 120);
+  EXPECT_EQ(compacted_conversions, 120);
 }
 
 TEST_F(Retypings, ASecondProcessOfAJobLeavesItsPublishedCopiesAlone) {
@@ -116,16 +119,31 @@ TEST_F(Retypings, ASecondProcessOfAJobLeavesItsPublishedCopiesAlone) {
   };
   EXPECT_THAT([&] { Publish(store, kTable, job); }, Fails(ErrorKind::kUnavailable, "has committed"));
   EXPECT_EQ(Publish(store, kTable, job), 2);
-  EXPECT_EQ(published.size(), 4);  // Its two parts, and the copies.
+  EXPECT_EQ(published.size(), 6);  // Its two parts, and the copies.
   for (const ObjectInfo& file : published) EXPECT_EQ(store.Stat(file.url)->version, file.version) << file.url;
+}
+
+TEST_F(Retypings, AFileThatIsReplacedAndCleanedUpMeanwhileFailsNoCommit) {
+  AddCompactedFiles(2);
+  Publication job = Night("a", arrow::int64());
+  job.convert = [&, convert = job.convert](const auto& file, const auto& columns, const Names& blanks,
+                                           Upload& upload) {
+    Publication rerun = Night("rerun", arrow::null());
+    rerun.partition_value = "first";
+    Publish(store, kTable, rerun);
+    store.DeleteFolder(kTable + "/day=first");
+    return convert(file, columns, blanks, upload);
+  };
+  EXPECT_EQ(Publish(store, kTable, job), 3);
 }
 
 TEST_F(Retypings, NoEntryNamesACopyThatWasDeleted) {
   Publish(store, kTable, Night("b", arrow::int64()));
   Publication job = Night("a", arrow::int32());
-  job.convert = [&, convert = job.convert](const auto& file, const auto& columns, Upload& upload) {
+  job.convert = [&, convert = job.convert](const auto& file, const auto& columns, const Names& blanks,
+                                           Upload& upload) {
     store.DeleteFolder(kTable + "/data/a/day=a");
-    return convert(file, columns, upload);
+    return convert(file, columns, blanks, upload);
   };
   EXPECT_THAT([&] { Publish(store, kTable, job); }, Fails(ErrorKind::kInput, "was deleted"));
   EXPECT_EQ(PinOutput(store, kTable).version, 0);

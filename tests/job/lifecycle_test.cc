@@ -3,6 +3,7 @@
 #include "job/clean.h"
 #include "job/commit.h"
 #include "job/ledger.h"
+#include "job/stored_parts.h"
 #include "partition/task_io.h"
 #include "support/tables.h"
 

@@ -1,27 +1,7 @@
 """One file that is damaged in the store should not be published, and should hold nothing up."""
 
-import signal
-from pathlib import Path
-
 import pytest
-from defects import A_PART, paused_after
-from deltalake import DeltaTable
 from open_bugs import NIGHT, known_issue, setting_up, submit
-
-
-@known_issue("the leader checks only the sizes of an index's parts")
-def test_an_index_commits_no_damaged_part(nearjoin, small_tables, tmp_path, trigger):
-    index = tmp_path / "index"
-    with setting_up():
-        build = paused_after(nearjoin, A_PART, "index", *small_tables[2:], "--out", index)
-        part = next(index.glob("data/**/*.pq"))
-        damaged = bytearray(part.read_bytes())
-        damaged[100] ^= 1
-        if trigger:
-            part.write_bytes(damaged)
-        build.send_signal(signal.SIGCONT)
-        assert build.wait(200) == 0, build.stderr.read()
-    assert all(Path(file).read_bytes() != damaged for file in DeltaTable(index).file_uris())
 
 
 @known_issue("only its plan tells which tables a job uses")

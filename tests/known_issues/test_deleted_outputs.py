@@ -19,7 +19,7 @@ def test_clean_frees_the_parts_of_a_job_that_was_killed_after_its_output_was_mov
         job = paused_after_a_part(nearjoin, ["join", *endless_tables, "--out", out, *NIGHT], out)
         job.kill()
         job.wait()
-        if trigger:  # How many parts a living job writes after the move is up to chance.
+        if trigger:  # As if the part had been under way at the move.
             moved = out.rename(tmp_path / "moved")
             shutil.copytree(moved / "data", out / "data")
         nearjoin.run("join", *small_tables, "--out", out)

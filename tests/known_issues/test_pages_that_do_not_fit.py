@@ -36,16 +36,6 @@ def test_a_map_of_structs_of_many_texts(nearjoin, tmp_path, trigger):
     assert_runs_or_is_refused(nearjoin, tmp_path, 250)
 
 
-@known_issue("writing a run holds about 13 copies of its longest value, and the plan counts 3")
-def test_an_index_with_one_huge_value(nearjoin, tmp_path, trigger):
-    text = ["x"] * 100_000
-    text[500] = np.random.default_rng(0).bytes(15 << 20 if trigger else 10).hex()
-    base = make_table(noise(len(text), 32), text=text)
-    pq.write_table(base, tmp_path / "base", row_group_size=10_000, use_dictionary=False)
-    index = ["index", "--base", tmp_path / "base", "--base-columns", "text", "--out", tmp_path / "index"]
-    run_within(nearjoin, 300, *index, "--threads", 2, "--lists", 64, code=None)
-
-
 @known_issue("the value may have left with the file, so the runs are cut again")
 def test_a_refresh_that_removes_rows_keeps_files_beside_one_huge_value(nearjoin, tmp_path, trigger):
     with setting_up():

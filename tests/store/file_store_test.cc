@@ -173,6 +173,18 @@ TEST_F(Files, AnUploadDoesNotFinishInAFolderThatHasLostItsName) {
   EXPECT_FALSE(store->Stat(root + "/covered/file"));
 }
 
+TEST_F(Files, AnUploadInABareMountPointNeverHasTheNeighboursOfTheShare) {
+  const auto upload = store->StartUpload(root + "/share/file");
+  const auto look = [&] { upload->RequireNeighbour("side/marker"); };
+  fs::rename(root + "/share", root + "/covered");
+  store->Put(root + "/share/side/marker", "");
+  EXPECT_THAT(look, Fails(ErrorKind::kUnavailable, "cannot write"));
+  EXPECT_THAT([&] { store->StartUpload(root + "/covered/file")->RequireNeighbour("side/marker"); },
+              Fails(ErrorKind::kUnavailable, "cannot write"));
+  EXPECT_NO_THROW(store->StartUpload(root + "/share/file")->RequireNeighbour("side/marker"));
+  EXPECT_NO_THROW(OpenStore({root})->StartUpload(root + "/share/file")->RequireNeighbour("side/marker"));
+}
+
 TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {
   fs::create_directories(root + "/real/deep");
   fs::create_symlink("real/deep", root + "/link");

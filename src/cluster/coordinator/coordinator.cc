@@ -74,6 +74,8 @@ class Coordinator : public Node {
     if (message.has_request()) Serve(from, message.request());
     if (message.routes().asks() && leader_ && leader_->SchedulerFor(from) != nullptr)
       leader_->SchedulerFor(from)->routes().Receive(from, message.routes());
+    if (message.has_opinion_answer() && leader_ && leader_->SchedulerFor(from) != nullptr)
+      leader_->SchedulerFor(from)->OnOpinion(from, message.opinion_answer());
     if (!election_) return;
     opinions_.Receive(from, message);
     if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->StuckJob() : nullptr);

@@ -31,24 +31,6 @@ std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
   return receipts;
 }
 
-// Nothing if it is this coordinator that has lost the output, for which no worker is to blame.
-std::optional<std::vector<Task>> FindMissingParts(Store& store, const Plan& plan,
-                                                  std::span<const Receipt> receipts, Pool& store_pool,
-                                                  bool is_repeat = false) {
-  try {
-    std::vector<Task> missing = TasksWithMissingParts(store, plan, receipts);
-    if (missing.empty()) missing = TasksWithDamagedParts(store, plan, receipts, store_pool);
-    if (missing.empty() || SeesOutput(store, plan)) return missing;
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    if (!SeesOutput(store, plan)) return std::nullopt;
-    if (is_repeat) throw;
-    // It may only just have got the output back.
-    return FindMissingParts(store, plan, receipts, store_pool, /*is_repeat=*/true);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, const Progress& resumed,
@@ -264,6 +246,7 @@ void Scheduler::Tick() {
   budget_.Adjust(now);
   Place();
   Relieve();
+  ShareChecks();
   // The products that a task takes may wait for any earlier finding, as rows wait for their lists.
   bool awaits_finding = false;
   for (const uint32_t number : board_.active()) {
@@ -494,19 +477,18 @@ Detached Scheduler::SaveProgress() {
 }
 
 Detached Scheduler::CheckParts() {
-  if (std::exchange(checking_parts_, true)) co_return;
+  if (part_checks_) co_return;
   crew_.NoteAllDone();
   const JobStatus status = Status();  // Scoring has ended, and the checks count as committing.
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
-  const auto found = co_await scope_.Persist(
-      [&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_), &pool = runtime_.store_pool(),
-       receipts] { return FindMissingParts(store, *plan, *receipts, pool); },
-      [this](const Error& error) {
-        if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
-        trouble_ = ToFailure(error).message();
-        trouble_at_ = runtime_.Now();
-      });
+  const auto found = co_await scope_.Expect<PartChecks::Found>([&](const auto& done) {
+    part_checks_.emplace(runtime_, plan_, receipts, done, [this](const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
+      trouble_ = ToFailure(error).message();
+      trouble_at_ = runtime_.Now();
+    });
+  });
   if (!found) co_return scope_.After(0, hooks_.on_unseen_output);
   const std::vector<Task>& missing = *found;
   try {
@@ -515,7 +497,7 @@ Detached Scheduler::CheckParts() {
     co_return Fail(ToFailure(error));
   }
   hooks_.note(
-      std::format("the parts of {} tasks are not in the store, and are written again", missing.size()));
+      std::format("the parts of {} tasks are missing or damaged, and are written again", missing.size()));
   for (const Task& task : missing) {
     const auto writer = writers_.extract(TaskId::Of(task));
     if (board_.Revoke(TaskId::Of(task)) < kMostMissingParts || !writer) continue;
@@ -524,7 +506,17 @@ Detached Scheduler::CheckParts() {
                 std::format("the parts that a worker writes do not appear in {}", plan_.spec().out()),
                 "every node must see the same files under --out"));
   }
-  checking_parts_ = false;
+  part_checks_.reset();
+}
+
+void Scheduler::ShareChecks() {
+  // A lone worker may be in the leader's process, and share its memory.
+  if (!part_checks_ || crew_.members().size() < 2) return;
+  std::vector<Address> workers;
+  for (const Address& worker : crew_.members()) {
+    if (crew_.IsWorking(worker) && !roster_.IsSuspected(worker)) workers.push_back(worker);
+  }
+  part_checks_->Share(workers, budget_.bound());
 }
 
 void Scheduler::Propose(Outcome outcome) {

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/lineup.h"
 #include "cluster/coordinator/meter.h"
 #include "cluster/coordinator/motion.h"
+#include "cluster/coordinator/part_checks.h"
 #include "cluster/coordinator/placement.h"
 #include "cluster/coordinator/route_book.h"
 #include "cluster/coordinator/store_budget.h"
@@ -41,6 +42,9 @@ class Scheduler {
   void OnJoined(const Address& worker);
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);
+  void OnOpinion(const Address& worker, const OpinionAnswer& answer) {
+    if (part_checks_) part_checks_->Hear(worker, answer);
+  }
   void Tick();
 
   RouteLog& routes() { return routes_.log(); }
@@ -91,6 +95,7 @@ class Scheduler {
   // Stores the new receipts and the report every few seconds, for the leader that takes over.
   Detached SaveProgress();
   Detached CheckParts();
+  void ShareChecks();
   void Propose(Outcome outcome);
   void Fail(const Failure& failure) { Propose(Failed(Status(), failure)); }
 
@@ -124,7 +129,7 @@ class Scheduler {
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;
-  bool checking_parts_ = false;
+  std::optional<PartChecks> part_checks_;
   std::optional<Outcome> proposal_;
   Scope scope_;
 };

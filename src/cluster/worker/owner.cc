@@ -51,7 +51,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
         Searched(work->plan(), step, findings, *partition, *block, best, met));
   });
 
-  std::vector<Part> parts;
+  std::vector<WrittenPart> parts;
   if (step.writes_result()) parts = co_await Write(block);
   Yield yield = co_await scope_.Expect<Yield>([&](const auto& done) {
     const auto close = [=] {
@@ -65,7 +65,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   });
   counters_.set_tiles_redone(delivery_.tiles_redone());
   *yield.receipt.mutable_counters() = counters_;
-  yield.receipt.mutable_parts()->Assign(parts.begin(), parts.end());
+  for (const WrittenPart& part : parts) part.AddTo(yield.receipt);
   co_return yield;
 }
 
@@ -188,8 +188,8 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
   on_result_();
 }
 
-Future<std::vector<Part>> Owner::Write(std::shared_ptr<const Block> block) {
-  std::vector<Part> parts;
+Future<std::vector<WrittenPart>> Owner::Write(std::shared_ptr<const Block> block) {
+  std::vector<WrittenPart> parts;
   for (ResultSlice::Cursor from; from.query < block->queries.size();) {
     const auto slice = co_await Compute([work = context_.work, step = task_.step, block, from] {
       return std::make_shared<const ResultSlice>(
@@ -202,7 +202,7 @@ Future<std::vector<Part>> Owner::Write(std::shared_ptr<const Block> block) {
     std::vector<Batch> carried;
     carried.reserve(fetches.size());
     for (const Future<Batch>& fetch : fetches) carried.push_back(co_await fetch);
-    parts.push_back(co_await scope_.Expect<Part>([&](const auto& done) {
+    parts.push_back(co_await scope_.Expect<WrittenPart>([&](const auto& done) {
       const auto write = [=, work = context_.work, task = task_.ToProto(),
                           attempt = context_.runtime.Random()] {
         return work->WriteSlice(task, *block, *slice, carried, attempt);

@@ -41,7 +41,7 @@ class Owner {
   void OpenVisits();
   bool ShouldMerge() const;
   // Writes slice by slice, with the carried columns that it fetches for the winners.
-  Future<std::vector<Part>> Write(std::shared_ptr<const Block> block);
+  Future<std::vector<WrittenPart>> Write(std::shared_ptr<const Block> block);
   Future<Batch> FetchColumns(uint32_t stripe, std::vector<uint64_t> positions);
 
   JobContext& context_;

@@ -7,6 +7,7 @@
 #include "cluster/nodes.h"
 #include "cluster/worker/worker_job.h"
 #include "job/input_paths.h"
+#include "job/stored_parts.h"
 #include "plan/build.h"
 #include "store/cache.h"
 
@@ -57,7 +58,10 @@ class Worker : public Node {
       if (found) message.mutable_opinion_answer()->set_found(*found);
       runtime_.Send(coordinator, std::move(message));
     };
-    const auto look = [&store = runtime_.store(), question]() -> std::optional<std::string> {
+    const auto look = [&store = runtime_.store(), &pool = runtime_.store_pool(),
+                       question]() -> std::optional<std::string> {
+      if (question.has_lot())
+        return TasksWithDamagedParts(store, question.lot(), pool).empty() ? std::optional("") : std::nullopt;
       if (!question.has_submit()) return store.Get(question.url());
       if (FindUnseenInput(store, question.submit().spec())) return std::nullopt;
       return "";

@@ -75,8 +75,11 @@ bool IsSetApart(const arrow::Field& field) {
 }
 
 std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema,
-                                                      const std::string& recurring = "") {
+                                                      const std::string& recurring = "",
+                                                      bool has_huge_value = false) {
   parquet::WriterProperties::Builder properties = SealableProperties();
+  // Arrow would copy such a value many times, only to leave it out of the statistics for its length.
+  if (has_huge_value) properties.disable_statistics();
   properties.disable_dictionary();
   if (!recurring.empty())
     properties.enable_dictionary(recurring)->dictionary_pagesize_limit(kDictionaryBytes);
@@ -142,12 +145,23 @@ arrow::Result<std::shared_ptr<arrow::Array>> CastExactly(const arrow::Array& val
   return arrow::Status::Invalid("a value has more digits than a float holds");
 }
 
+bool HasHugeValue(const std::shared_ptr<arrow::ArrayData>& column) {
+  if (!arrow::is_large_binary_like(column->type->id()) || column->length == 0)
+    return std::ranges::any_of(column->child_data, HasHugeValue);
+  const std::span offsets(column->GetValues<int64_t>(1), column->length + 1);
+  const auto is_huge = [](int64_t start, int64_t end) { return std::cmp_greater(end - start, kMiB); };
+  return std::ranges::adjacent_find(offsets, is_huge) != offsets.end();
+}
+
 std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const arrow::Field& field) {
   if (values->type()->Equals(field.type())) return values;
   if (values->null_count() == values->length())
     return Unwrap(arrow::MakeArrayOfNull(field.type(), values->length()));
   // Arrow narrows offsets as they stand, so a slice is first copied to begin at zero.
-  if (!arrow::is_fixed_width(values->type_id())) values = Unwrap(arrow::Concatenate({values}));
+  const bool has_low_offsets =
+      arrow::is_large_binary_like(values->type_id()) && arrow::util::TotalBufferSize(*values) < INT32_MAX;
+  if (!arrow::is_fixed_width(values->type_id()) && !(has_low_offsets && HasHugeValue(values->data())))
+    values = Unwrap(arrow::Concatenate({values}));
   auto narrow = CastExactly(*values, field.type());
   if (narrow.status().IsInvalid()) {
     const auto wide = CastExactly(*values, WithWidestDecimals(field.type()));
@@ -186,10 +200,10 @@ std::shared_ptr<arrow::Schema> WithoutFixedLists(const arrow::Schema& schema) {
 
 std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Schema& schema,
                             const std::vector<RowGroup>& groups, uint64_t expected_bytes,
-                            const std::string& recurring = "") {
+                            const std::string& recurring = "", bool has_huge_value = false) {
   const auto out = std::make_shared<StringOutput>(expected_bytes);
   const auto writer = Unwrap(parquet::arrow::FileWriter::Open(
-      schema, arrow::default_memory_pool(), out, Properties(schema, recurring),
+      schema, arrow::default_memory_pool(), out, Properties(schema, recurring, has_huge_value),
       parquet::ArrowWriterProperties::Builder().store_schema()->build()));
   for (size_t group = 0; !columns.empty() && group < groups.size(); ++group) {
     Check(writer->NewRowGroup());
@@ -367,30 +381,75 @@ bool KeepsFields(const arrow::DataType& from, const arrow::DataType& to) {
   return true;
 }
 
-// A copy would have the same numbers without the footer's notes, and so other dates.
-void RequireTodaysCalendar(ArrowFile& file, const std::string& url) {
+// Spark writes either all of a file's zoned times as INT96, or none.
+parquet::schema::NodePtr WithInt96(const parquet::schema::NodePtr& node) {
+  const auto& type = node->logical_type();
+  if (type->is_timestamp() && static_cast<const parquet::TimestampLogicalType&>(*type).is_adjusted_to_utc())
+    return parquet::schema::PrimitiveNode::Make(node->name(), node->repetition(), parquet::Type::INT96);
+  if (!node->is_group()) return node;
+  const auto& group = static_cast<const parquet::schema::GroupNode&>(*node);
+  parquet::schema::NodeVector fields(group.field_count());
+  for (int i = 0; i < group.field_count(); ++i) fields[i] = WithInt96(group.field(i));
+  return parquet::schema::GroupNode::Make(node->name(), node->repetition(), fields,
+                                          type->is_none() ? nullptr : type);
+}
+
+// A copy keeps the numbers, and so must keep all that tells a reader their calendar.
+struct CalendarSigns {
+  std::shared_ptr<arrow::KeyValueMetadata> notes;
+  bool has_int96 = false;
+};
+
+// None for a file in today's calendar.
+CalendarSigns CalendarSignsOf(ArrowFile& file) {
   std::shared_ptr<parquet::FileMetaData> footer;
   file.Guard([&] { footer = ReadFooter(file); });
   const table::SparkCalendar calendar(footer->key_value_metadata().get(), *footer->schema());
+  bool is_old = false;
+  bool has_int96 = false;
   for (int leaf = 0; leaf < footer->num_columns(); ++leaf) {
-    if (!calendar.IsOld(leaf)) continue;
-    throw Error(ErrorKind::kUsage,
-                std::format("a column cannot get its type, since {} is in Spark's old calendar", url),
-                "compact the table again, with Spark's rebase modes set to CORRECTED");
+    is_old |= calendar.IsOld(leaf);
+    has_int96 |= footer->schema()->Column(leaf)->physical_type() == parquet::Type::INT96;
   }
+  if (!is_old) return {};
+  return {table::NotesOnCalendar(*footer->key_value_metadata()), has_int96};
 }
 
-// The namesakes, among `columns`, of those of a file.
-std::shared_ptr<arrow::Schema> Namesakes(const arrow::Schema& stored, const arrow::Schema& columns) {
+std::unique_ptr<parquet::arrow::FileWriter> StartCopy(const CalendarSigns& calendar,
+                                                      const std::shared_ptr<arrow::Schema>& schema,
+                                                      const std::shared_ptr<StringOutput>& out) {
+  const auto properties = Properties(*schema);
+  std::shared_ptr<parquet::SchemaDescriptor> stored;
+  Check(parquet::arrow::ToParquetSchema(schema.get(), *properties, &stored));
+  const auto root = calendar.has_int96 ? WithInt96(stored->schema_root()) : stored->schema_root();
+  std::unique_ptr<parquet::arrow::FileWriter> writer;
+  Check(parquet::arrow::FileWriter::Make(
+      arrow::default_memory_pool(),
+      parquet::ParquetFileWriter::Open(out, std::static_pointer_cast<parquet::schema::GroupNode>(root),
+                                       properties, calendar.notes),
+      schema, parquet::default_arrow_writer_properties(), &writer));
+  return writer;
+}
+
+// The rows of a file with the names, types and order of `columns`.
+std::shared_ptr<arrow::RecordBatch> WithColumns(const arrow::RecordBatch& rows, const arrow::Schema& columns,
+                                                const std::set<std::string>& blanks) {
   arrow::FieldVector fields;
-  for (const auto& own : stored.fields()) {
-    fields.push_back(*std::ranges::find_if(columns.fields(), [&](const auto& column) {
-      return arrow::internal::AsciiEqualsCaseInsensitive(column->name(), own->name());
-    }));
-    if (!KeepsFields(*own->type(), *fields.back()->type()))
-      throw std::domain_error(std::format("its column '{}' has other fields than the table's", own->name()));
+  arrow::ArrayVector values;
+  for (const auto& column : columns.fields()) {
+    if (blanks.contains(column->name()))
+      values.push_back(Unwrap(arrow::MakeArrayOfNull(column->type(), rows.num_rows())));
+    for (int i = 0; i < rows.num_columns(); ++i) {
+      if (!arrow::internal::AsciiEqualsCaseInsensitive(column->name(), rows.column_name(i))) continue;
+      if (!KeepsFields(*rows.column(i)->type(), *column->type())) {
+        throw std::domain_error(
+            std::format("its column '{}' has other fields than the table's", rows.column_name(i)));
+      }
+      values.push_back(Narrow(rows.column(i), *column));
+    }
+    fields.resize(values.size(), column);
   }
-  return arrow::schema(std::move(fields));
+  return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows.num_rows(), std::move(values));
 }
 
 }  // namespace
@@ -422,6 +481,7 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
       std::ranges::any_of(batch.column_data(), [](const auto& column) { return HasNullFixedList(*column); });
   const auto schema = has_null_fixed_list ? WithoutFixedLists(*declared) : declared;
   const uint64_t bytes = Unwrap(arrow::util::ReferencedBufferSize(batch));
+  const bool has_huge_value = std::ranges::any_of(batch.column_data(), HasHugeValue);
   const uint64_t expected_bytes = bytes + bytes / 16 + 4096;
   std::vector<RowGroup> groups;
   CutRowGroups(batch, {0, batch.num_rows()}, kRowGroupBytes, groups);
@@ -438,14 +498,15 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
   Pool this_thread;
   if (pool == nullptr) pool = &this_thread;
   if (fields.size() == schema->fields().size() && std::min(groups.size(), pool->width()) <= 1)
-    return SealParquet(EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring));
+    return SealParquet(EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring, has_huge_value));
 
   // Arrow encodes a group's other columns as a file of their own, whose chunks are then set among the
   // vectors.
   std::vector<std::string> files(groups.size());
   const uint64_t file_bytes = fields.size() == schema->fields().size() ? kRowGroupBytes : 0;
   pool->ParallelFor(groups.size(), [&](size_t group) {
-    files[group] = EncodeWithArrow(columns, arrow::Schema(fields), {groups[group]}, file_bytes, recurring);
+    files[group] = EncodeWithArrow(columns, arrow::Schema(fields), {groups[group]}, file_bytes, recurring,
+                                   has_huge_value);
   });
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);
@@ -540,50 +601,26 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
   upload.Append(frame.tail() + Trailer(length));
 }
 
-std::set<std::string> FindDamagedParts(Store& store, const std::vector<std::string>& parts, Pool& pool) {
-  std::vector<std::set<std::string>> found(std::min(kPiecesAtOnce, parts.size()));
-  pool.ParallelFor(found.size(), [&](size_t lane) {
-    for (size_t i = lane; i < parts.size(); i += found.size()) {
-      try {
-        PartFile part = OpenPart(store, parts[i]);
-        for (uint64_t at = kParquetMagic.size(); at < part.data_end; at += kMostPieceBytes) {
-          const auto piece = part.bytes.Read(at, std::min(kMostPieceBytes, part.data_end - at));
-          table::NamingFile(parts[i], [&] { part.checker.Check(at, std::string_view(*piece)); });
-        }
-      } catch (const Error& error) {
-        if (error.kind() != ErrorKind::kInput) throw;
-        found[lane].insert(parts[i]);
-      }
-    }
-  });
-  std::set<std::string> damaged;
-  for (auto& some : found) damaged.merge(some);
-  return damaged;
-}
-
-Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload) {
+Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
+                         const std::set<std::string>& blanks) {
   const auto source = std::make_shared<ArrowFile>(store, file);
-  RequireTodaysCalendar(*source, file.url);
+  const CalendarSigns calendar = CalendarSignsOf(*source);
+  arrow::FieldVector read = columns.fields();
+  std::erase_if(read, [&](const auto& column) { return blanks.contains(column->name()); });
   const auto out = std::make_shared<StringOutput>(kRowGroupBytes);
   std::unique_ptr<parquet::arrow::FileWriter> writer;
   ParquetSealer sealer;
   uint64_t rows = 0;
   uint64_t group_bytes = 0;
-  ReadBatches(source, columns, [&](const arrow::RecordBatch& batch) {
-    if (!writer) {
-      const auto schema = Namesakes(*batch.schema(), columns);
-      writer = Unwrap(
-          parquet::arrow::FileWriter::Open(*schema, arrow::default_memory_pool(), out, Properties(*schema)));
-    }
+  ReadBatches(source, arrow::Schema(read), [&](const arrow::RecordBatch& batch) {
+    const auto converted = WithColumns(batch, columns, blanks);
+    if (!writer) writer = StartCopy(calendar, converted->schema(), out);
     if (group_bytes >= kRowGroupBytes) {
       Check(writer->NewBufferedRowGroup());
       sealer.Pass(out->bytes);
       out->HandOn(upload);
       group_bytes = 0;
     }
-    arrow::ArrayVector values = batch.columns();
-    for (int i = 0; i < batch.num_columns(); ++i) values[i] = Narrow(values[i], *writer->schema()->field(i));
-    const auto converted = arrow::RecordBatch::Make(writer->schema(), batch.num_rows(), std::move(values));
     Check(writer->WriteRecordBatch(*converted));
     group_bytes += Unwrap(arrow::util::ReferencedBufferSize(*converted));
     rows += batch.num_rows();

@@ -38,15 +38,14 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes = {});
 
-// Those of such parts that cannot be read whole, or that fail their checksums.
-std::set<std::string> FindDamagedParts(Store& store, const std::vector<std::string>& parts, Pool& pool);
-
 // Appends to `upload` the rows of any Parquet file, in order, in bounded memory. They keep those of `columns`
-// that the file has, and get their types. Throws kInput if a value does not fit.
+// that the file has, and get their types. The `blanks` among them get only nulls, whatever it has. Throws
+// kInput if a value does not fit.
 struct Converted {
   uint64_t bytes = 0;
   uint64_t rows = 0;
 };
-Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload);
+Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
+                         const std::set<std::string>& blanks = {});
 
 }  // namespace nearjoin

@@ -13,6 +13,11 @@ namespace {
 
 using arrow::Type;
 
+constexpr const char* kVersionNote = "org.apache.spark.version";
+constexpr const char* kOldOthersNote = "org.apache.spark.legacyDateTime";
+constexpr const char* kOldInt96Note = "org.apache.spark.legacyINT96";
+constexpr const char* kZoneNote = "org.apache.spark.timeZone";
+
 // In days since 1970.
 constexpr int64_t kFirstGregorianDay = -141'427;
 constexpr int64_t kJulianMarchOfYearZero = -719'470;
@@ -39,14 +44,22 @@ int64_t TicksPerDay(const arrow::DataType& type) {
 
 }  // namespace
 
+std::shared_ptr<arrow::KeyValueMetadata> NotesOnCalendar(const arrow::KeyValueMetadata& notes) {
+  auto kept = std::make_shared<arrow::KeyValueMetadata>();
+  for (const char* key : {kVersionNote, kOldOthersNote, kOldInt96Note, kZoneNote}) {
+    if (notes.Contains(key)) kept->Append(key, *notes.Get(key));
+  }
+  return kept;
+}
+
 SparkCalendar::SparkCalendar(const arrow::KeyValueMetadata* notes, const parquet::SchemaDescriptor& schema)
     : schema_(schema) {
-  const std::string version = notes != nullptr ? notes->Get("org.apache.spark.version").ValueOr("") : "";
+  const std::string version = notes != nullptr ? notes->Get(kVersionNote).ValueOr("") : "";
   if (version.empty()) return;
   // Spark too compares its versions as text.
-  has_old_others_ = version < "3.0.0" || notes->Contains("org.apache.spark.legacyDateTime");
-  has_old_int96_ = version < "3.1.0" || notes->Contains("org.apache.spark.legacyINT96");
-  zone_ = notes->Get("org.apache.spark.timeZone").ValueOr("");
+  has_old_others_ = version < "3.0.0" || notes->Contains(kOldOthersNote);
+  has_old_int96_ = version < "3.1.0" || notes->Contains(kOldInt96Note);
+  zone_ = notes->Get(kZoneNote).ValueOr("");
   for (const char* utc : {"UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}) {
     if (zone_ == utc) zone_.clear();
   }

@@ -14,6 +14,9 @@
 
 namespace nearjoin::table {
 
+// Those of a footer's notes that say so.
+std::shared_ptr<arrow::KeyValueMetadata> NotesOnCalendar(const arrow::KeyValueMetadata& notes);
+
 class SparkCalendar {
  public:
   // `notes` may be null. `schema` must outlive this.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/coordinator/small_job.h"
+#include "partition/task_io.h"
 #include "plan/folders.h"
 
 namespace nearjoin {
@@ -60,7 +61,9 @@ class SchedulerTest : public FourWorkers {
     *receipt.mutable_task() = task.ToProto();
     const std::string path = std::format("{}/{}-{}.pq", PartFolder(plan), task.step, task.index);
     if (task.step == kReading) says[worker].add_products(task.Packed());
-    if (task.step == kScoring) receipt.add_parts()->set_path(path);
+    WrittenPart empty;
+    empty.part.set_path(path);
+    if (task.step == kScoring) empty.AddTo(receipt);
     if (worker != without_output) store.Put("/out/" + path, "");
     Beat();
     says[worker].clear_finished();

@@ -188,3 +188,17 @@ def test_a_join_after_all_rows_of_a_large_run_have_moved(nearjoin, tmp_path):
     pq.write_table(base[:1000], tmp_path / "queries.parquet")
     run_within(nearjoin, 256, *join, "--approx", "--nprobe", 3, "--threads", 4)
     assert [row[2] for row in read_rows(tmp_path / "out") if row[1] == 1] == list(range(1000))
+
+
+@pytest.mark.parametrize(("mebibytes", "must_fit"), [(20, True), (30, False), (45, False)])
+def test_an_index_with_one_huge_value(nearjoin, tmp_path, mebibytes, must_fit):
+    text = ["x"] * 100_000
+    text[500] = np.random.default_rng(0).bytes(mebibytes << 19).hex()
+    (tmp_path / "base").mkdir()
+    index = ["index", "--base", tmp_path / "base", "--base-columns", "text", "--out", tmp_path / "index"]
+    # The second file makes a refresh.
+    for number, rows in enumerate([100_000, 30_000]):
+        base = make_table(noise(rows, 32, seed=number), text=text[:rows])
+        pq.write_table(base, tmp_path / f"base/{number}.parquet", row_group_size=10_000, use_dictionary=False)
+        run = run_within(nearjoin, 300 + 100 * number, *index, "--threads", 2, "--lists", 64, code=None)
+        assert run.returncode == 0 or (not must_fit and "does not fit: it needs" in run.stderr), run.stderr

@@ -3,9 +3,11 @@
 import json
 import os
 import shutil
+import signal
 
 import polars as pl
 import pytest
+from defects import A_PART, paused_after
 from deltalake import DeltaTable
 from harness import INPUT
 
@@ -45,6 +47,35 @@ def test_a_late_entry_spoils_no_new_table(nearjoin, night, tmp_path, version):
     expected = ["a"] * 50 + ["b"] * 50
     assert sorted(DeltaTable(out).to_pyarrow_table()["day"].to_pylist()) == expected
     assert sorted(pl.read_delta(str(out))["day"]) == expected
+
+
+@pytest.mark.parametrize("version", [1, 3], ids=["next", "beyond a gap"])
+@pytest.mark.parametrize("when", ["before", "during"])
+def test_a_late_entry_stops_no_first_job(nearjoin, small_tables, night, tmp_path, version, when):
+    out = tmp_path / "out"
+    late = {entry(tmp_path, version): dropped_entry(night, tmp_path, version)}
+    land(late if when == "before" else {})
+    job = paused_after(nearjoin, A_PART, "join", *small_tables, "-k", 1, "--out", out, "--partition", "day=a")
+    land(late)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) == 0, job.stderr.read()
+    assert DeltaTable(out).to_pyarrow_table()["day"].to_pylist() == ["a"] * 50
+    night("b")
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert sorted(pl.read_delta(str(out))["day"]) == sorted("ab" * 50)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_a_log_that_has_lost_its_start_is_no_empty_folder(night, tmp_path, is_compacted):
+    out = tmp_path / "out"
+    for day in "ab":
+        night(day)
+    if is_compacted:
+        DeltaTable(out).optimize.z_order(["query_id"])
+        shutil.rmtree(out / "data")
+        entry(tmp_path, 2).unlink()
+    entry(tmp_path, 0).unlink()
+    assert "is damaged" in night("c", code=INPUT).stderr
 
 
 @pytest.mark.parametrize("lost", [1, 2], ids=["an inner one", "the last"])

@@ -1,12 +1,13 @@
 """A job without a cluster goes on writing parts after its output is moved away, and then fails."""
 
 import json
+import os
 import shutil
 import signal
 
 import numpy as np
 import pytest
-from defects import A_PART, paused_after
+from defects import A_PART, paused_after, pausing_after
 from harness import INPUT, TIMEOUT_SECONDS
 
 
@@ -22,6 +23,7 @@ def late_parts(nearjoin, tmp_path):
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
     assert job.returncode == INPUT, errors
+    next(out.glob("_data/*/_lost_its_marker")).unlink()  # So only the ending tells.
     return list(out.glob("data/**/*.pq"))
 
 
@@ -44,3 +46,28 @@ def test_no_other_ending_frees_them(nearjoin, small_tables, tmp_path, late_parts
     nearjoin.run("join", *small_tables, "--out", tmp_path / "out")
     nearjoin.run("clean", "--out", tmp_path / "out", "--delete", "--retention", "0s")
     assert all(part.exists() for part in late_parts)
+
+
+def test_clean_frees_those_of_a_job_that_was_then_killed(nearjoin, endless_tables, small_tables, tmp_path):
+    out = tmp_path / "out"
+    join = ["join", *endless_tables, "--out", out, "--threads", 1, "--block-rows", 500, "--no-prune"]
+    job = nearjoin.start(*join, env=pausing_after(A_PART, tmp_path))
+
+    def await_a_part():
+        assert os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WEXITED).si_code == os.CLD_STOPPED
+
+    await_a_part()
+    out.rename(tmp_path / "moved")
+    # More than it can have been writing at the move.
+    while len(parts := list(out.glob("data/**/*.pq"))) < 12:
+        (tmp_path / "paused").rmdir()
+        job.send_signal(signal.SIGCONT)
+        await_a_part()
+    job.kill()
+    job.wait()
+
+    nearjoin.run("join", *small_tables, "--out", out)
+    nearjoin.run("clean", "--out", out, "--delete")
+    assert all(part.exists() for part in parts)
+    assert nearjoin.json("clean", "--out", out, "--delete", "--retention", "0s")["unfinished_jobs"] == []
+    assert not any(part.exists() for part in parts)

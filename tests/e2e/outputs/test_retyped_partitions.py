@@ -1,11 +1,13 @@
 """A partition's commit copies the files, its own or another tool's, that would not have the table's types."""
 
 import json
+import shutil
 import signal
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import defects
+import duckdb
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -144,17 +146,85 @@ def test_a_checkpoint_with_the_tombstone_of_a_null_partition_stops_no_night(near
     assert sorted(rows_of(nearjoin, out)["query_value"].to_pylist()) == list(range(1, 12))
 
 
-def test_a_file_in_sparks_old_calendar_is_not_copied(nearjoin, night, tmp_path):
-    out = tmp_path / "out"
-    nearjoin.run(*night(1, value=pa.nulls(4), on=pa.array([date(1500, 1, 10)] * 4)), "--block-rows", 2)
+@pytest.mark.parametrize("int96", [False, True])
+@pytest.mark.parametrize(
+    "notes",
+    [
+        {"version": "2.4.8"},
+        {"version": "3.0.1"},
+        {"version": "3.5.0", "legacyDateTime": "", "timeZone": "UTC"},
+    ],
+    ids=lambda notes: notes["version"],
+)
+def test_a_copy_keeps_sparks_old_calendar(nearjoin, night, tmp_path, notes, int96):
+    out, probe = tmp_path / "out", tmp_path / "probe.parquet"
+    then = datetime(1500, 1, 10, 1, 2, 3, 4, tzinfo=UTC)
+    carried = {"on": [then.date()] * 4, "at": [then] * 4, "times": [[{"at": then}]] * 4, "place": [[1.0]] * 4}
+    nearjoin.run(*night(1, value=pa.nulls(4), **carried), "--block-rows", 2)
     compact(out)
     (file,) = DeltaTable(out).file_uris()
     rows = pq.ParquetFile(file).read()
-    with pq.ParquetWriter(file, rows.schema) as writer:
+    with pq.ParquetWriter(
+        file, rows.schema, use_deprecated_int96_timestamps=int96, store_schema=False
+    ) as writer:
         writer.write_table(rows)
-        writer.add_key_value_metadata({"org.apache.spark.version": "2.4.8"})
-    assert "Spark's old calendar" in nearjoin.run(*night(2, value=pa.array([1])), code=USAGE).stderr
-    assert DeltaTable(out).file_uris() == [file]
+        writer.add_key_value_metadata({f"org.apache.spark.{key}": note for key, note in notes.items()})
+
+    def readings(path):
+        """By a reader that heeds the notes, and by one that does not."""
+        names = ["query_on", "query_at", "query_times"]
+        columns = [
+            "--id-column",
+            "query_id",
+            "--vector-column",
+            "query_place",
+            "--query-columns",
+            ",".join(names),
+        ]
+        alone = shutil.copy(path, tmp_path / "alone.parquet")
+        nearjoin.run("join", "--queries", alone, "--base", alone, *columns, "-k", 1, "--out", probe)
+        plain = pq.ParquetFile(alone, coerce_int96_timestamp_unit="us").read(names)
+        return pq.read_table(probe).to_pylist(), plain.to_pylist()
+
+    before = readings(file)
+    nearjoin.run(*night(2, value=[1]))
+    (copy,) = nearjoin.json("files", out, "--partition", "day=1")["files"]
+    assert pq.read_schema(copy).field("query_value").type == pa.int64()
+    assert readings(copy) == before
+
+
+@pytest.mark.parametrize("value", ["text", 7, [1.5], {"a": "x"}], ids=str)
+def test_nights_that_carry_the_same_columns_have_files_of_one_schema(nearjoin, night, tmp_path, value):
+    out = tmp_path / "out"
+    nearjoin.run(*night(0, last=[0]))
+    (without,) = nearjoin.json("files", out)["files"]
+    nights = [(None, None), (value, None), (None, None), (value, value)]
+    for day, (one, two) in enumerate(nights, 1):
+        nearjoin.run(*night(day, one=[one], two=[two], last=[day]))
+        DeltaTable(out).create_checkpoint()
+        files = nearjoin.json("files", out)["files"]
+        files.remove(without)
+        assert len({tuple(pl.read_parquet_schema(file).items()) for file in files}) == 1
+    rows = duckdb.read_parquet(files, hive_partitioning=True).order("day")
+    assert rows.select("query_one, query_two").fetchall() == nights
+    assert rows_of(nearjoin, out)["query_last"].to_pylist() == list(range(5))
+
+
+def test_a_night_of_nulls_that_commits_second_gets_the_type(nearjoin, night, tmp_path):
+    nulls = defects.paused_after(nearjoin, defects.A_PART, *night(1, value=[None]))
+    nearjoin.run(*night(2, value=[7]))
+    nulls.send_signal(signal.SIGCONT)
+    assert nulls.wait(TIMEOUT_SECONDS) == 0, nulls.stderr.read()
+    one, other = map(pl.read_parquet_schema, nearjoin.json("files", tmp_path / "out")["files"])
+    assert one == other
+
+
+def test_a_lost_night_of_nulls_fails_no_later_one(nearjoin, night, tmp_path):
+    nearjoin.run(*night(1, value=[None]))
+    next(tmp_path.glob("out/data/**/*.pq")).unlink()
+    nearjoin.run(*night(2, value=[7]))
+    nearjoin.run(*night(1, value=[None]))
+    assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == [None, 7]
 
 
 def test_values_that_another_tool_wrote_fix_the_type(nearjoin, night, tmp_path):

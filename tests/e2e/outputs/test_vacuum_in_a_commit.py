@@ -6,6 +6,8 @@ import pytest
 from defects import paused_after
 from deltalake import DeltaTable
 from harness import INPUT
+from oracle import make_table, write_inputs
+from peaks import noise
 
 
 def rows_of(out):
@@ -31,3 +33,32 @@ def test_readers_get_the_previous_result_back(nearjoin, small_tables, tmp_path, 
         nearjoin.run("verify", *join[1:], "-k", 1)
     nearjoin.run(*join, "-k", 3)
     assert len(rows_of(out)) == 3 * 50
+
+
+def test_the_next_leader_looks_at_the_files_too(nearjoin, small_tables, tmp_path):
+    out = tmp_path / "out"
+    join = ["join", *small_tables, "--out", out]
+    nearjoin.run(*join, "-k", 1)
+    before = rows_of(out)
+    job = paused_after(nearjoin, "*/_delta_log/*.json", *join, "--job-id", "night")
+    job.kill()
+    job.wait()
+    next(out.glob("data/night-*/*.pq")).unlink()
+    assert "VACUUM" in nearjoin.run(*join, "--job-id", "night", code=INPUT).stderr
+    assert rows_of(out) == before
+
+
+def test_a_deleted_copy_costs_no_other_partition_its_rows(nearjoin, tmp_path):
+    def night(day, note):
+        join = write_inputs(tmp_path, make_table(noise(1, 4), note=[note]), make_table(noise(3, 4)))
+        return [*join, "--query-columns", "note", "--partition", f"day={day}"]
+
+    out = tmp_path / "out"
+    nearjoin.run(*night(1, None))
+    DeltaTable(out).optimize.z_order(["query_id"])
+    before = rows_of(out)
+    job = paused_after(nearjoin, "*/_writes_version_*", *night(2, 7))
+    next(out.glob("data/**/0-copy-*")).unlink()
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) == INPUT
+    assert rows_of(out) == before

@@ -1,0 +1,38 @@
+"""A file that is damaged in the store before its job's commit is made again."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from defects import A_PART, paused_after
+from deltalake import DeltaTable
+
+
+def run_with_damage(nearjoin, command, out, pattern, place):
+    """Flips a bit in the job's first such file. Returns that file, and its bytes before and after."""
+    job = paused_after(nearjoin, pattern, *command, "--out", out)
+    file = next(out.rglob(pattern))
+    sound, damaged = file.read_bytes(), bytearray(file.read_bytes())
+    damaged[place] ^= 1
+    file.write_bytes(damaged)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(200) == 0, job.stderr.read()
+    return file, sound, damaged
+
+
+@pytest.mark.parametrize("place", [0, 100, -1])
+@pytest.mark.parametrize("kind", ["join", "index"])
+def test_a_data_file(nearjoin, small_tables, tmp_path, kind, place):
+    command = [kind, *(small_tables if kind == "join" else small_tables[2:])]
+    _, sound, damaged = run_with_damage(nearjoin, command, tmp_path / "out", A_PART, place)
+    committed = [Path(file).read_bytes() for file in DeltaTable(tmp_path / "out").file_uris()]
+    assert damaged not in committed
+    assert sound in committed
+
+
+@pytest.mark.parametrize("place", [20, -2])
+@pytest.mark.parametrize("name", ["_lists.bin", "_centroids.parquet", "_manifest.json"])
+def test_a_companion_of_an_index(nearjoin, small_tables, tmp_path, name, place):
+    command = ["index", *small_tables[2:]]
+    file, sound, _ = run_with_damage(nearjoin, command, tmp_path / "index", f"*/{name}", place)
+    assert file.read_bytes() == sound
