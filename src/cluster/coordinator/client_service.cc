@@ -99,6 +99,7 @@ Detached ClientService::OnRequest(Address client, Request request) {
   } catch (const Error& error) {
     *(MayPass(error) ? response.mutable_try_again() : response.mutable_failure()) = ToFailure(error);
   }
+  if (request.has_submit() && response.has_try_again()) opinions_.SuspectSharesOf(submit.spec());
   const auto remember = [&](const Failure& failure) {
     JobStatus refusal = StatusOf(submit, runtime_.WallMicros());
     refusal.set_state(JobStatus::REFUSED);

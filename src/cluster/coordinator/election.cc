@@ -107,6 +107,7 @@ void Election::OnPing(const Address& from, const Ping& ping, const Plan* stuck) 
   // A bucket is the same for all coordinators.
   if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
     plea.set_silent_url(url);
+  if (is_fit && epoch_ && !NamesUrl(plea)) plea.set_silent_url(opinions_.DeadUrl());
   if (!is_fit || NamesUrl(plea)) runtime_.Send(from, std::move(message));
 }
 

@@ -62,6 +62,7 @@ void Leader::Tick() {
   const double now = runtime_.Now();
   const bool goes_well = std::ranges::any_of(stints_ | std::views::values, &Stint::goes_well);
   for (auto& [job_id, job] : queue_.jobs()) {
+    if (job.faulty_since) context_.opinions.SuspectSharesOf(job.plan->spec());
     if (goes_well) job.rest.NoteSoundWork(seconds);
     job.is_new = false;  // Its output may go down while it waits.
     if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);

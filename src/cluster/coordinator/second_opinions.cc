@@ -226,6 +226,45 @@ Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
   co_return (co_await Poll(question, std::nullopt, kReliefSeconds, standbys)).same > 0;
 }
 
+void SecondOpinions::SuspectSharesOf(const JobSpec& spec) {
+  if (standbys_.empty()) return;
+  const bool is_watching = !suspects_.empty();
+  std::vector<std::string> urls = InputPaths(spec);
+  urls.push_back(spec.out());
+  for (const std::string& url : urls) {
+    if (!IsS3(url))
+      suspects_.try_emplace(url, Suspect{runtime_.Now()}).first->second.named_at = runtime_.Now();
+  }
+  if (!is_watching) WatchSuspects();
+}
+
+Detached SecondOpinions::WatchSuspects() {
+  while (!suspects_.empty()) {
+    co_await scope_.Sleep(kRenewSeconds);
+    for (auto each = suspects_.begin(); each != suspects_.end();) {
+      bool fails = false;
+      try {
+        // A share that hangs is named to the standbys anyway, and each look would hold a thread.
+        if (runtime_.Now() - each->second.named_at < 2 * kReliefSeconds &&
+            runtime_.store().UnansweredUrl().empty())
+          co_await scope_.Try(
+              [&store = runtime_.store(), url = each->first] { return store.Stat(url).has_value(); });
+      } catch (const Error& error) {
+        fails = error.kind() == ErrorKind::kUnavailable;
+        each->second.failed_at = runtime_.Now();
+      }
+      each = fails ? std::next(each) : suspects_.erase(each);
+    }
+  }
+}
+
+std::string SecondOpinions::DeadUrl() const {
+  for (const auto& [url, suspect] : suspects_) {
+    if (suspect.failed_at - suspect.since > kReliefSeconds) return url;
+  }
+  return "";
+}
+
 Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
   const Submission submission{.job_id = question.submit().job_id(),
                               .spec = question.submit().spec(),

@@ -58,7 +58,18 @@ class SecondOpinions {
   // Whether one of them takes over.
   Future<bool> AskStandbys(Request::Submit submit, Life asker);
 
+  // The job has met a passing fault. A dead mount gives those for ever, so its paths are watched for a while.
+  void SuspectSharesOf(const JobSpec& spec);
+  // One that has long failed every look, or nothing.
+  std::string DeadUrl() const;
+
  private:
+  struct Suspect {
+    double since = 0;
+    double named_at = 0;
+    double failed_at = 0;
+  };
+
   struct Tally {
     std::optional<std::string> own_finding;  // Nothing: any will do.
     std::set<Address> answered;
@@ -75,6 +86,7 @@ class SecondOpinions {
   // Throws UnsharedFolder if most workers find an input that this coordinator does not.
   Future<> RequireSharedInputs(JobSpec spec);
   Future<std::set<Address>> Standbys();
+  Detached WatchSuspects();
   Detached Look(Address asker, OpinionQuestion question);
   Detached TryToAdmit(Address leader, OpinionQuestion question);
 
@@ -89,6 +101,7 @@ class SecondOpinions {
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;
+  std::map<std::string, Suspect> suspects_;
   Scope scope_{runtime_};
 };
 

@@ -243,6 +243,32 @@ TEST_P(HungShareTest, OfTheLeaderAloneMakesItYieldAtASubmit) {
   EXPECT_EQ(Lease().address(), "second");
 }
 
+TEST_P(HungShareTest, OrADeadOneOfTheLeaderAloneMakesItYieldAtASubmit) {
+  world.at("first").defects.down = GetParam();
+  Submit();
+  EXPECT_TRUE(CommitsWithin(20));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_P(HungShareTest, OrADeadOneOfAllCoordinatorsKeepsTheLeader) {
+  for (const Address& coordinator : coordinators) world.at(coordinator).defects.down = GetParam();
+  Submit();
+  EXPECT_FALSE(CommitsWithin(100));
+  for (const Address& coordinator : coordinators) world.at(coordinator).defects.down.clear();
+  EXPECT_TRUE(CommitsWithin(20));
+  world.timeline.RunFor(60);
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(CoordinatorTest, ALeaderWhoseOutputDiesDuringAJobYields) {
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.down = "/out";
+  EXPECT_TRUE(CommitsWithin(60));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
 TEST_P(HungShareTest, OfAllCoordinatorsKeepsTheLeader) {
   for (const Address& coordinator : coordinators) world.at(coordinator).defects.hung = GetParam();
   Submit();
