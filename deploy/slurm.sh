@@ -31,14 +31,16 @@ worker_on() {
     --serve "$served" "${size[@]}" < "$keys/node.json"
 }
 
+# Slurm uses its numbers again, and a coordinator runs whatever its state has queued.
+task=$(sha256sum <<< "${SLURM_CLUSTER_NAME:-} $PWD $*" | cut -c -16)
+state=$served/nearjoin-state/$SLURM_JOB_ID-$task
 keep_running nearjoin coordinator --credentials "$keys/node.json" --listen "$listen:${address##*:}" \
-  --advertise "$address" --serve "$served" --state "$served/nearjoin-state/$SLURM_JOB_ID" \
-  --expect-workers "$SLURM_JOB_NUM_NODES" &
+  --advertise "$address" --serve "$served" --state "$state" --expect-workers "$SLURM_JOB_NUM_NODES" &
 
 # A requeued job goes on with its unfinished join. Any other needs a new id, since Slurm uses its own again.
 join=(nearjoin join --cluster "$keys/client.json" "$@")
 if [[ " $*" != *" --job-id"[\ =]* ]]; then
-  prefix=slurm-$(cksum <<< "$*" | cut -d ' ' -f 1)
+  prefix=slurm-$task
   job_id=$prefix-$(date +%s)-$RANDOM
   if ((${SLURM_RESTART_COUNT:-0} > 0)); then
     status=(nearjoin status --cluster "$keys/client.json" --patience 5m --json)

@@ -35,7 +35,7 @@ def sbatch(nearjoin, tmp_path):
                 process.kill()
         return not left
 
-    def start(up=1, lost=0, **variables):
+    def start(up=1, lost=0, out="out", **variables):
         wait_until(kill_all)
         env = {
             "PATH": f"{tmp_path}:{os.environ['PATH']}",
@@ -51,7 +51,7 @@ def sbatch(nearjoin, tmp_path):
         }
         nearjoin.run("generate", "--out", tmp_path / "data", "--query-rows", 5, "--base-rows", 50)
         tables = ["--queries", tmp_path / "data/queries", "--base", tmp_path / "data/base"]
-        command = [REPOSITORY / "deploy/slurm.sh", tmp_path, *tables, "--out", tmp_path / "out"]
+        command = [REPOSITORY / "deploy/slurm.sh", tmp_path, *tables, "--out", tmp_path / out]
         return nearjoin.start(
             *command, program="bash", env=env | variables, stdout=None, stderr=None, start_new_session=True
         )
@@ -71,7 +71,14 @@ def test_one_of_three_machines_is_lost_at_the_start(sbatch):
 
 def test_a_requeued_job_goes_on_only_with_an_unfinished_join(sbatch, tmp_path):
     sbatch(0, lost=1, SLURM_MEM_PER_NODE="600")
-    wait_until(lambda: any(tmp_path.glob("nearjoin-state/1/queue/[!.]*")))
+    wait_until(lambda: any(tmp_path.glob("nearjoin-state/1*/queue/[!.]*")))
     for restarts in (1, 2):
         assert sbatch(SLURM_MEM_PER_NODE="600", SLURM_RESTART_COUNT=str(restarts)).wait(60) == 0
         assert len(DeltaTable(tmp_path / "out").history()) == restarts
+
+
+def test_a_job_with_a_used_number_does_not_run_the_earlier_ones_join(sbatch, tmp_path):
+    sbatch(0, lost=1, SLURM_MEM_PER_NODE="600")
+    wait_until(lambda: any(tmp_path.glob("nearjoin-state/1*/queue/[!.]*")))
+    assert sbatch(out="other", SLURM_MEM_PER_NODE="600").wait(60) == 0
+    assert not any(tmp_path.glob("out/_delta_log/*.json"))
