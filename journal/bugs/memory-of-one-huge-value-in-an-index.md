@@ -12,3 +12,8 @@ If the free memory does not hold it even then, the job ends with both figures.
 **Test.** `test_an_index_with_one_huge_value`, for a build and a refresh.
 
 **Cost.** Such runs are written one at a time. The refusal comes when the run is written, since no footer tells how long one value is.
+
+Under `--memory 300M`, a value of 30 MiB now takes 265 MiB, against 475 at `2475b0b`. One of 36 MiB is refused, where that release took 559. Each was run once.
+
+**Still open.** With three values of 60 MiB, a build took 350 MiB before its refusal. The likely cause is that several runs gather their rows at once, before any is measured
+(`tests/known_issues/test_several_huge_values.py`).
