@@ -5,14 +5,11 @@ Independent tests and the simulator gave these. None has been shown twice on the
 **Endings and records**
 
 - A share that is away for just the two looks around a withdrawal may have a published job end as failed.
-- On a file system, a paused second `clean` may erase the plan of an id that was used again.
-- A `wait` that races with the expiry of records may queue an ended job again.
-- A retry may lose its turn if it spells the list of coordinators otherwise.
 - Seeds 55764 and 91662, both with a slow store, do not end in time.
 
 **Inputs and results**
 
-- An `--approx --index` job that was queued across an upgrade can give other rows than a fresh one.
+- An `--approx --index` job with a narrower filter that was queued across an upgrade may train another number of lists than a fresh one.
 - The vector column is not found by its type if the first file has only nulls in it.
 - A column of only nulls that is named as its folder, or a folder column of only nulls beside text, is refused.
 - `verify` in steps refuses position ids with 40 query files.

@@ -10,5 +10,4 @@
 
 **Cost.** `clean` reads up to 100 entries twice, and fails if it may not read such a queue.
 
-**Remainder.** Readers write nothing to their inputs, so `clean` cannot know of a cluster that only reads the table. Nor can it tell a state folder that is not mounted from a deleted one.
-For a table on a file system it asks no S3 that the command did not name.
+**Remainder.** This did not find a cluster that only reads the table, or whose records are out of sight. [Notes in the table](clean-missed-unknown-clusters.md) do.

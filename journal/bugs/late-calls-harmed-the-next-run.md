@@ -15,4 +15,4 @@ Names that are never used again would need a lasting record of every expired id,
 
 **Cost.** On S3, a plan's bytes are written twice, and a look for an absent plan takes a second request.
 
-**Remainder.** A deletion that lands after the next job of that id has ended takes one of its records early. Its result stays.
+**Remainder.** A deletion that lands after the next job of that id has ended takes one of its records early. That was [fixed later](expiry-harmed-the-next-job.md).

@@ -8,7 +8,7 @@
 |---|---|
 | An index was called stale | Fixed. Where only a change time differs, the join reads the base and trains its own lists, so its rows are right whichever happened |
 | A backup of an index failed a queued refresh | Fixed. An index's own files have names that are never written twice, so their change times are not pinned |
-| An accepted job fails if that happens to its input | Open |
+| An accepted job fails if that happens to its input | [Fixed for a job that waits](link-failed-a-waiting-job.md), and otherwise open |
 
 **What was tried for the last.** The job must tell a new link from new content under the old size and time.
 

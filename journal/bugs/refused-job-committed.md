@@ -12,3 +12,4 @@
 **Cost.** One more look at the epochs for each job, and a listing for each refusal. A refusal that follows a try of unknown outcome uses up its id.
 
 **Remainder.** A refusal stores nothing if the leader may not list the output, or while a command with the same id and other options is being admitted.
+Both were [fixed later](refusal-was-not-stored.md).

@@ -12,3 +12,4 @@ The lock tells a paused command from one that has given up.
 **Cost.** One small local file during a submit.
 
 **Remainder.** A retry from another machine or user, while the first command has reached no leader. Nothing that the retry or the leader can see then differs from there being no first command.
+The note has since been [replaced](retry-by-another-user.md).

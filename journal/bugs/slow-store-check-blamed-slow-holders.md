@@ -12,3 +12,5 @@ Two of six seeds had such a pair of holders, and the test's seed had happened no
 
 The test has since got its run among unequal workers back as well, with every check that it had. Its seed makes no extra copy today, but one seed of eight does.
 So if only that run fails, and only for extra copies, look at whether their holders were slow.
+
+Two more store calls in a retry's admission later made it fail again. Seeds 0 to 7 then gave extra copies in four runs with the slow store, and in one without.

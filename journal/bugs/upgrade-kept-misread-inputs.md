@@ -15,7 +15,7 @@ An independent test of that fix found three more ways, which now fail too: a bas
 It also found sound jobs that failed. To spare one whose Delta log has been trimmed, we asked the table's latest version for its columns. A further test showed wrong values from that, so it was undone.
 An input that would be refused today still does, even if the cause came after the job was accepted,
 as do twins that the job does not read, and a leader whose keys are denied the input. Each says to submit it again, which is safer than going on unchecked.
-That stays open, in `tests/known_issues/test_upgrades.py`.
+Most such causes were [told apart later](upgrade-failed-for-later-changes.md).
 A job may also have pinned half of a running stream's batch, so it fails if an input takes in a stream's folder and has other files by now.
 
 **Test.** `test_no_queued_job_keeps_inputs_that_its_generation_misread` in `tests/e2e/upgrades/test_upgrade_from_fbaab8e.py` failed before.

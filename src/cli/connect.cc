@@ -35,7 +35,10 @@ Client ConnectToCluster(const ClusterSettings& settings) {
   const ClusterAccess access = FindCluster(settings.cluster, settings.credentials);
   Host& host = StartHost({.network = TransportOptions{.keys = access.credentials.keys}});
   host.InterruptOnCtrlC();
-  return {host, {.coordinators = access.coordinators, .patience_seconds = settings.patience_seconds}};
+  return {host,
+          {.coordinators = access.coordinators,
+           .key = access.credentials.keys.client,
+           .patience_seconds = settings.patience_seconds}};
 }
 
 Client StartInProcess(const std::string& state_url, const MachineSettings& settings,

@@ -100,6 +100,20 @@ class Judge {
   void Retain(int64_t oldest) {
     if (version() >= 0) needs_ = ReadNeeds(store_, state_, std::max<int64_t>(oldest, 0));
   }
+  void RetainToo(int64_t version) {
+    if (version >= state_.version) return;
+    std::optional<State> then;
+    try {
+      then = Replay(store_, state_.url, Detail::kFiles, version);
+    } catch (const Error& error) {
+      // If the log no longer has that version, the later entries name what they can of it.
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+    Needs more = ReadNeeds(store_, then ? *then : state_, version);
+    needs_.files.merge(more.files);
+    needs_.vectors.merge(more.vectors);
+    needs_.folders.merge(more.folders);
+  }
   bool IsNeeded(const std::string& job_id, const ObjectInfo& file) const {
     const Kind kind = KindOf(file);
     return needs_.files.contains(file.url.substr(state_.url.size() + 1)) ||
@@ -216,6 +230,7 @@ class Cleaner {
     const int64_t cutoff_ms = now_ms - options_.retention_ms;
     Judge judge(store_, url_);
     judge.Retain(OldestRetained(judge.version(), cutoff_ms));
+    for (const int64_t version : options_.versions_in_use()) judge.RetainToo(version);
 
     Cleaning garbage;
     int64_t keepable_until_ms = std::numeric_limits<int64_t>::min();

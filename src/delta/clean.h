@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,6 +27,8 @@ struct CleanOptions {
       has_ended;
   // The oldest version that some unfinished job reads.
   std::function<std::optional<int64_t>()> oldest_in_use;
+  // Further versions to keep, without those between them.
+  std::function<std::set<int64_t>()> versions_in_use = [] { return std::set<int64_t>(); };
 };
 
 struct Cleaning {

@@ -13,6 +13,7 @@
 #include "job/origin.h"
 #include "job/output.h"
 #include "job/output_guards.h"
+#include "job/readers.h"
 #include "job/replanning.h"
 #include "job/turn.h"
 #include "plan/folders.h"
@@ -21,6 +22,7 @@
 #include "planner/doubts.h"
 #include "planner/planner.h"
 #include "store/url.h"
+#include "table/packed_files.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -197,6 +199,8 @@ bool IsSameJob(const JobSpec& one, const JobSpec& other) {
                                                             Essence(WithoutListings(other)));
 }
 
+std::string EssenceOf(const JobSpec& spec) { return CanonicalBytes(Essence(WithoutListings(spec))); }
+
 Error UsedIdError(const std::string& job_id) {
   return {ErrorKind::kUsage, std::format("job id '{}' was used before, with other options", job_id),
           "give this job its own --job-id"};
@@ -210,10 +214,15 @@ void CheckOutput(Store& store, const Submission& submission, Pool& store_pool) {
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id) {
   const Ledger ledger(store, state_url);
   auto plan = ledger.ReadPlan(job_id);
+  if (auto ending = plan ? ledger.ReadEnding(*plan) : std::nullopt)
+    return Admission{.plan = std::move(*plan), .ending = std::move(ending)};
+  if (plan && ledger.IsQueued(*plan)) return Admission{.plan = std::move(*plan)};
+  if (auto copy = ledger.ReadEndedCopy(job_id); copy && (!plan || RunIdOf(*plan) == copy->first.run_id()))
+    return Admission{.plan = std::move(copy->first), .ending = std::move(copy->second)};
   if (!plan) return std::nullopt;
-  Admission admission{.plan = std::move(*plan), .ending = ledger.ReadEnding(job_id)};
-  if (!admission.ending) ledger.Enqueue(job_id);
-  return admission;
+  // A plan expires before its ending, so the job is unfinished only if its plan is still there.
+  if (!ledger.Requeue(*plan)) return Readmit(store, state_url, job_id);
+  return Admission{.plan = std::move(*plan)};
 }
 
 Admission Forestall(Store& store, const Submission& submission) {
@@ -223,24 +232,29 @@ Admission Forestall(Store& store, const Submission& submission) {
   return TakeId(store, plan, ending);
 }
 
-std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal) {
+std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
+                                         OtherTries tries) {
   const Plan plan = BlankPlan(submission);
-  bool has_drafts = false;
   try {
     Plan resolved = plan;
     ResolveOutput(resolved);
-    has_drafts = !FindOtherDrafts(store, resolved).empty();
-    // If the records can store the failure, a fault of theirs has passed.
-    if (has_drafts && refusal.kind() == ErrorKind::kInput &&
-        std::string_view(refusal.what()).find(plan.state_url() + "/") != std::string::npos)
-      throw Error(refusal);
-    if (has_drafts) return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
+    if (FindOtherDrafts(store, resolved).empty()) return std::nullopt;
   } catch (const Error& error) {
-    // An output that may not be read is itself a reason to refuse.
-    if (has_drafts || error.kind() == ErrorKind::kUnavailable)
-      throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    // An output that may not be read is itself a reason to refuse, but may hide a draft.
+    if (!tries.are_possible) return std::nullopt;
   }
-  return std::nullopt;
+  try {
+    if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) return earlier;
+    // If the records can store the failure, a fault of theirs has passed.
+    if (tries.has_namesake ||
+        (refusal.kind() == ErrorKind::kInput &&
+         std::string_view(refusal.what()).find(plan.state_url() + "/") != std::string::npos))
+      throw Error(refusal);
+    return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
+  } catch (const Error& error) {
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
 }
 
 void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool) {
@@ -324,6 +338,7 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   Plan accepted;
   try {
     OpenOutput(store, draft, store_pool)->Prepare();
+    WriteReadingNotes(store, draft);
     accepted = ledger.Accept(draft);
   } catch (const Error& error) {
     // Another submit may have had the job accepted since the draft began, and then it cannot be refused.
@@ -364,6 +379,7 @@ void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool) {
 // A clean-up would take the draft's folder for that of a job that never ends.
 void Discard(Store& store, const Plan& draft, Pool& store_pool) {
   OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
+  DeleteReadingNotes(store, draft);
 }
 
 }  // namespace nearjoin

@@ -30,6 +30,8 @@ struct Submission {
 // Whether two submits may share an id, and the refusal of the second if they may not.
 bool IsSameJob(const JobSpec& one, const JobSpec& other);
 Error UsedIdError(const std::string& job_id);
+// Bytes that such submits have in common.
+std::string EssenceOf(const JobSpec& spec);
 
 // Refuses at once a job that would wait for workers in vain. Writes nothing.
 void CheckOutput(Store& store, const Submission& submission, Pool& store_pool);
@@ -60,9 +62,17 @@ void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool);
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
 // acceptance comes first, this returns that job.
 Admission Forestall(Store& store, const Submission& submission);
+
+// What a leader knows of other tries at a job's id, without a look at the output.
+struct OtherTries {
+  bool are_possible = false;
+  bool has_namesake = false;  // A command with other options is being admitted, and must not lose its id.
+};
+
 // Before a refusal is told. If an earlier try has left a draft, its plan may still land, so this takes the id
 // in the same way, for a job that has failed. Empty if there is no draft, and the id stays free.
-std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal);
+std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
+                                         OtherTries tries = {});
 void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped

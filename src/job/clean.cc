@@ -15,8 +15,8 @@
 #include "job/iceberg_output.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/readers.h"
 #include "job/turn.h"
-#include "plan/steps.h"
 #include "store/url.h"
 
 namespace nearjoin {
@@ -33,6 +33,7 @@ constexpr std::string_view kProbeContent = "probe";  // As RequirePutIfAbsent wr
 struct JobFiles {
   Files working;
   Files records;
+  Files all;
   int64_t modified_ms = 0;
 };
 
@@ -43,6 +44,7 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
     const std::string path = file.url.substr(root.size() + 1);
     const std::string job_id = path.substr(0, path.find('/'));
     JobFiles& job = jobs[job_id];
+    job.all.push_back(file);
     job.modified_ms = std::max(job.modified_ms, file.modified_ms);
     if (path.starts_with(job_id + "/scratch/") || path.starts_with(job_id + "/progress/") ||
         path.starts_with(job_id + "/attempts/"))
@@ -57,18 +59,9 @@ bool IsSamePlace(const std::string& one, const std::string& other) {
          FollowLinks(one) == FollowLinks(other);
 }
 
-// A plan that has not opened the table yet counts as reading its first version.
 std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
-  const IndexInput* index = IndexWithLists(plan);
-  const bool is_refresh = plan.spec().kind() == JobSpec::INDEX && plan.pinned_version() >= 0;
-  const std::pair<std::string, int64_t> inputs[] = {
-      {plan.spec().queries().url(), plan.queries().table_version()},
-      {plan.spec().base().url(), plan.base().table_version()},
-      {plan.spec().exclude(), plan.exclusions().table_version()},
-      {plan.spec().index(), index == nullptr ? 0 : index->table().table_version()},
-      {is_refresh ? plan.spec().out() : "", plan.pinned_version()}};
   std::optional<int64_t> oldest;
-  for (const auto& [url, version] : inputs) {
+  for (const auto& [url, version] : VersionsRead(plan)) {
     if (IsSamePlace(url, table_url)) oldest = std::min(oldest.value_or(version), version);
   }
   return oldest;
@@ -246,6 +239,9 @@ class Records {
   std::vector<std::string> retired_;
 };
 
+// A command that names only files has not said which S3 is meant.
+bool MayAsk(const CleanRequest& request, const std::string& url) { return !IsS3(url) || IsS3(request.out); }
+
 // By the jobs in `states`, and by those of the clusters that the table's log names.
 std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
                                    const std::list<Records>& states, Pool& pool) {
@@ -256,8 +252,7 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
     versions.insert(records.OldestInUse());
   }
   for (const std::string& url : others) {
-    // A command that names only files has not said which S3 is meant.
-    if (IsS3(url) && !IsS3(request.out)) continue;
+    if (!MayAsk(request, url)) continue;
     try {
       versions.insert(Records(store, request, url, pool).OldestInUse());
     } catch (const Error& error) {
@@ -272,6 +267,71 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
   }
   versions.erase(std::nullopt);
   return versions.empty() ? std::nullopt : *versions.begin();
+}
+
+enum class Reader : uint8_t { kUnknown, kUnfinished, kGone };
+
+Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& note) {
+  Plan run;
+  run.set_job_id(JobOfRunId(note.run_id));
+  run.set_run_id(note.run_id);
+  for (const std::string& url : {request.state_url, note.state_url}) {
+    if (url.empty() || (url != request.state_url && !MayAsk(request, url))) continue;
+    try {
+      const Ledger ledger(store, url);
+      if (ledger.ReadEnding(run)) return Reader::kGone;
+      const auto plan = ledger.ReadPlan(run.job_id());
+      if (plan && RunIdOf(*plan) == note.run_id) return Reader::kUnfinished;
+      // It was never accepted, or its records have expired. An empty folder may be a bare mount point.
+      const bool is_overdue = note.file.modified_ms < request.now_ms - kLeastRecordAgeMs;
+      if (url == note.state_url && (plan || (is_overdue && !store.ListNames(url + "/jobs").empty())))
+        return Reader::kGone;
+    } catch (const Error& error) {
+      spdlog::debug("cannot look for job {}: {}", run.job_id(), error.what());
+    }
+  }
+  return Reader::kUnknown;
+}
+
+// Returns the notes of jobs that will read no more. The others keep their versions.
+Files FindSpentNotes(Store& store, const CleanRequest& request, const std::set<std::string>& ended_runs) {
+  Files spent;
+  for (const ReadingNote& note : ListReadingNotes(store, request.out)) {
+    const Reader reader = ended_runs.contains(note.run_id) ? Reader::kGone : FindReader(store, request, note);
+    if (reader == Reader::kGone) spent.push_back(note.file);
+    if (reader != Reader::kUnknown) continue;
+    spdlog::warn(
+        "keeping version {} for job {}, which is not found in {}; if that job is gone for good, delete {}",
+        note.version, JobOfRunId(note.run_id), note.state_url, note.file.url);
+  }
+  return spent;
+}
+
+delta::Cleaning CleanTable(Store& store, const CleanRequest& request, delta::CleanOptions options,
+                           Pool& pool) {
+  const delta::PinnedOutput table = delta::PinOutput(store, request.out);
+  options.jobs_keep_files = table.is_index || table.schema.empty();
+  std::set<std::string> ended_runs;  // A refresh reads the table that it writes.
+  options.has_ended = [&, judge = options.has_ended](const std::string& run_id, auto files) {
+    const auto version = judge(run_id, files);
+    if (version) ended_runs.insert(run_id);
+    return version;
+  };
+  std::optional<Files> spent;
+  options.versions_in_use = [&] {
+    if (!spent) spent = FindSpentNotes(store, request, ended_runs);
+    std::set<int64_t> versions;
+    for (const ReadingNote& note : ListReadingNotes(store, request.out)) {
+      if (std::ranges::count(*spent, note.file.url, &ObjectInfo::url) == 0) versions.insert(note.version);
+    }
+    return versions;
+  };
+  delta::Cleaning cleaning = delta::Clean(store, request.out, options, pool);
+  for (const ObjectInfo& note : spent.value_or(Files())) {
+    if (!request.dry_run) store.Delete(note.url);
+    cleaning.deleted.push_back(note);
+  }
+  return cleaning;
 }
 
 // By run. Earlier releases gave each of a cluster's jobs a side folder of its own.
@@ -357,9 +417,7 @@ delta::Cleaning CleanOnce(Store& store, const CleanRequest& request, Pool& store
   } else if (spec.single_file()) {
     cleaning = CleanSideFolders(store, spec, options);
   } else if (!request.out.empty()) {
-    const delta::PinnedOutput table = delta::PinOutput(store, request.out);
-    options.jobs_keep_files = table.is_index || table.schema.empty();
-    cleaning = delta::Clean(store, request.out, options, store_pool);
+    cleaning = CleanTable(store, request, options, store_pool);
   }
   if (!request.may_write) return cleaning;
   std::ranges::move(working_files, std::back_inserter(cleaning.deleted));
@@ -405,7 +463,7 @@ std::vector<ObjectInfo> ExpireRecords(Store& store, const std::string& state_url
     if (files.records.empty() || !files.working.empty() || latest_ms - files.modified_ms <= age_ms ||
         std::ranges::count(queued, job_id) > 0 || MayHaveLeftParts(store, ledger, job_id))
       continue;
-    if (!dry_run) ledger.Expire(job_id);
+    if (!dry_run) ledger.Expire(job_id, files.all);
     deleted.insert(deleted.end(), files.records.begin(), files.records.end());
   }
   return deleted;

@@ -12,6 +12,7 @@
 #include "job/ledger.h"
 #include "job/origin.h"
 #include "job/output.h"
+#include "job/readers.h"
 #include "job/recorded_attempts.h"
 #include "job/turn.h"
 #include "join/query_sample.h"
@@ -435,6 +436,7 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
   const auto output = OpenOutput(store, plan, store_pool);
   // Parts that this node may not delete are left to a clean-up.
   FaultOf([&] { output->DeleteUnusedParts({}); });
+  DeleteReadingNotes(store, plan);
   if (IsIdInUseAgain(ledger, plan)) return;
   ledger.DeleteWorkingFiles(plan.job_id());
   if (output->KeepsRecords()) FaultOf([&] { DeleteOtherDrafts(store, plan, store_pool); });
@@ -443,8 +445,10 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   const Ledger ledger(store, plan.state_url());
   if (IsIdInUseAgain(ledger, plan)) return;
+  const bool keeps_records = OpenOutput(store, plan, store_pool)->KeepsRecords();
+  if (keeps_records) FaultOf([&] { ledger.CopyIfEnded(plan); }, /*gives_up=*/true);
   ledger.Dequeue(plan.job_id());
-  if (!OpenOutput(store, plan, store_pool)->KeepsRecords()) ledger.Forget(plan.job_id());
+  if (!keeps_records) ledger.Forget(plan.job_id());
 }
 
 bool IsForgotten(Store& store, const Plan& plan) {

@@ -8,8 +8,8 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "job/ended_job.pb.h"
 #include "plan/build.h"
-#include "store/url.h"
 #include "table/packed_files.h"
 
 namespace nearjoin {
@@ -19,6 +19,7 @@ constexpr const char* kPlan = "plan.json";
 constexpr const char* kOpened = "opened";
 constexpr const char* kOutcome = "outcome";
 constexpr const char* kEnding = "ending";
+constexpr const char* kCopy = "copy-";
 constexpr const char* kProgress = "progress";
 constexpr const char* kHistory = "/history.json";
 
@@ -137,14 +138,12 @@ Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
 
 Plan Ledger::Accept(const Plan& plan) const {
   Plan accepted = WriteOnce(plan.job_id(), kPlan, plan);
-  PutInQueue(plan.job_id(), IsS3(state_url_) ? PackedJson(accepted) : "");
+  PutInQueue(plan.job_id(), PackedJson(accepted));
   return accepted;
 }
 
-// On S3, the deletion of an earlier job's plan may land after its id has been used again. So the queue has a
-// copy there.
+// The deletion of an earlier job's plan may land after its id has been used again. So the queue has a copy.
 bool Ledger::RestorePlan(const std::string& job_id) const {
-  if (!IsS3(state_url_)) return false;
   const auto copy = store_.Get(state_url_ + "/queue/" + job_id);
   if (!copy || !copy->starts_with('{')) return false;
   store_.PutIfAbsent(JobFile(state_url_, job_id, kPlan), *copy);
@@ -157,15 +156,20 @@ void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
   WriteOnce(plan.job_id(), kPlan, plan);
 }
 
-void Ledger::Enqueue(const std::string& job_id) const {
-  PutInQueue(job_id, IsS3(state_url_) ? store_.Get(JobFile(state_url_, job_id, kPlan)).value_or("") : "");
+bool Ledger::IsQueued(const Plan& plan) const {
+  return store_.Get(state_url_ + "/queue/" + plan.job_id()).value_or("").find(RunIdOf(plan)) !=
+         std::string::npos;
+}
+
+bool Ledger::Requeue(const Plan& plan) const {
+  const auto accepted = Read<Plan>(plan.job_id(), kPlan);
+  if (!accepted || RunIdOf(*accepted) != RunIdOf(plan)) return false;
+  PutInQueue(plan.job_id(), PackedJson(*accepted));
+  return true;
 }
 
 void Ledger::PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const {
-  AfterAcceptance([&] {
-    store_.PutIfAbsent(state_url_ + "/queue/" + job_id,
-                       copy_of_plan.empty() ? std::to_string(kBuildGeneration) : copy_of_plan);
-  });
+  AfterAcceptance([&] { store_.PutIfAbsent(state_url_ + "/queue/" + job_id, copy_of_plan); });
 }
 
 std::vector<std::string> Ledger::QueuedJobs() const { return ListQueue(false); }
@@ -318,6 +322,40 @@ std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
   return ending ? std::optional(ending->status()) : std::nullopt;
 }
 
+void Ledger::CopyIfEnded(const Plan& plan) const {
+  const auto ending = RunIdOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
+  if (!ending || !store_.Stat(JobFile(state_url_, plan.job_id(), kPlan))) return;
+  EndedJob copy;
+  copy.set_format_version(FormatVersionOf(copy));
+  *copy.mutable_spec() = plan.spec();
+  *copy.mutable_status() = *ending;
+  copy.mutable_status()->set_run_id(RunIdOf(plan));
+  store_.Put(JobFile(state_url_, plan.job_id(), std::format("{}{}.json", kCopy, RunIdOf(plan))),
+             ToJson(copy));
+}
+
+std::optional<std::pair<Plan, JobStatus>> Ledger::ReadEndedCopy(const std::string& job_id) const {
+  std::optional<EndedJob> latest;
+  for (const std::string& name : store_.ListNames(std::format("{}/jobs/{}", state_url_, job_id))) {
+    try {
+      if (EndedJob copy; name.starts_with(kCopy) &&
+                         ReadRecord(store_, JobFile(state_url_, job_id, name), copy) &&
+                         (!latest || latest->status().submitted_us() < copy.status().submitted_us()))
+        latest = std::move(copy);
+    } catch (const DamagedRecord&) {
+      continue;
+    }
+  }
+  if (!latest) return std::nullopt;
+  Plan request;
+  request.set_job_id(job_id);
+  request.set_run_id(latest->status().run_id());
+  request.set_submitted_us(latest->status().submitted_us());
+  request.set_state_url(state_url_);
+  *request.mutable_spec() = latest->spec();
+  return std::pair(std::move(request), latest->status());
+}
+
 int64_t Ledger::LatestClaim(const std::string& out) const {
   int64_t latest = 0;
   for (const std::string& name : store_.ListNames(std::format("{}/claims/{:016x}", state_url_, Hash(out)))) {
@@ -351,20 +389,16 @@ History Ledger::ReadHistory() const {
   return history;
 }
 
-void Ledger::Expire(const std::string& job_id) const {
-  const std::string folder = std::format("{}/jobs/{}", state_url_, job_id);
-  const std::vector<std::string> names = store_.ListNames(folder);
-  // Once the plan is gone, a new job may write here.
-  const auto later_plans = std::ranges::count(names, kOpened) > 0
-                               ? store_.List(JobFile(state_url_, job_id, kOpened))
-                               : std::vector<ObjectInfo>();
-  if (std::ranges::count(names, kPlan) > 0) store_.Delete(JobFile(state_url_, job_id, kPlan));
-  for (const ObjectInfo& plan : later_plans) store_.Delete(plan.url);
-  for (const std::string& name : names) {
-    if (name.starts_with(kOutcome) || name.starts_with(kEnding))
-      store_.Delete(JobFile(state_url_, job_id, name));
+void Ledger::Expire(const std::string& job_id, std::span<const ObjectInfo> files) const {
+  // The plan goes first, since alone it is a job that has not ended. The copy holds the id to the last.
+  for (const char* stem : {kPlan, kOpened, kOutcome, kEnding, kCopy}) {
+    for (const ObjectInfo& file : files) {
+      if (file.url.starts_with(JobFile(state_url_, job_id, stem)) &&
+          store_.Stat(file.url).value_or(ObjectInfo()).version == file.version)
+        store_.Delete(file.url);
+    }
   }
-  store_.DeleteEmptyFolders(folder);
+  store_.DeleteEmptyFolders(std::format("{}/jobs/{}", state_url_, job_id));
 }
 
 void Ledger::Retire(const std::string& job_id) const {
@@ -385,7 +419,7 @@ void Ledger::DeleteLateFiles(const std::string& job_id) const {
 void Ledger::Dequeue(const std::string& job_id) const { store_.Delete(state_url_ + "/queue/" + job_id); }
 
 void Ledger::Forget(const std::string& job_id) const {
-  Expire(job_id);
+  Expire(job_id, store_.List(std::format("{}/jobs/{}", state_url_, job_id)));
   // Another process may be starting a job here just now.
   if (store_.List(state_url_).empty()) store_.DeleteEmptyFolders(state_url_);
 }

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/pool.h"
@@ -29,7 +30,9 @@ class Ledger {
   Plan Accept(const Plan& plan) const;
   // Stores the plan in the same way, as that of a job which has ended.
   void AcceptEnded(const Plan& plan, const JobStatus& ending) const;
-  void Enqueue(const std::string& job_id) const;
+  bool IsQueued(const Plan& plan) const;
+  // False if its id no longer has that run's plan.
+  bool Requeue(const Plan& plan) const;
   std::vector<std::string> QueuedJobs() const;
   // Those that an earlier release accepted, whose markers do not show their turns.
   std::vector<std::string> OlderQueuedJobs() const;
@@ -72,6 +75,11 @@ class Ledger {
   std::optional<Outcome> ReadOutcome(const std::string& job_id) const;
   std::optional<JobStatus> ReadEnding(const std::string& job_id) const;
 
+  // A late deletion of an earlier job's records may take those of the next with its id. So the request and
+  // the ending of a job get a copy, under a name that no other run has.
+  void CopyIfEnded(const Plan& plan) const;
+  std::optional<std::pair<Plan, JobStatus>> ReadEndedCopy(const std::string& job_id) const;
+
   // When the last job was submitted that an earlier release let replace this .parquet output. 0 if none was.
   int64_t LatestClaim(const std::string& out) const;
 
@@ -89,8 +97,9 @@ class Ledger {
   void DeleteLateFiles(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
-  // The same for a job that ended long ago. The plan goes first, since alone it is a job that has not ended.
-  void Expire(const std::string& job_id) const;
+  // The same for a job that ended long ago, given the files by which that was judged. Any that have been
+  // written since are another job's, and stay.
+  void Expire(const std::string& job_id, std::span<const ObjectInfo> files) const;
 
  private:
   void PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const;

@@ -261,6 +261,14 @@ std::optional<double> GuessedWork(const Plan& plan) {
 
 Inputs AcceptedInputs(const Plan& plan) { return InputsOf(plan, OpeningOf(plan)); }
 
+std::optional<int64_t> IndexVersionToOpen(const Plan& plan) {
+  Opening opening;
+  if (!plan.has_opening() || plan.spec().index().empty() || !Unpack(plan.opening(), opening) ||
+      !opening.has_index_version())
+    return std::nullopt;
+  return opening.index_version();
+}
+
 Yield RunOpeningTask(const Plan& plan, const Task& task, std::span<const Batch> inputs, Store& store,
                      Pool& store_pool) {
   if (StepAt(plan, task.step()).kind() == Step::LAY_OUT) {

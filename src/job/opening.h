@@ -24,6 +24,8 @@ std::optional<double> GuessedWork(const Plan& plan);
 
 // The listings that such a plan was accepted with.
 Inputs AcceptedInputs(const Plan& plan);
+// Empty for any other plan, or if it names no index.
+std::optional<int64_t> IndexVersionToOpen(const Plan& plan);
 
 // In place of Work::Run for its tasks.
 Yield RunOpeningTask(const Plan& plan, const Task& task, std::span<const Batch> inputs, Store& store,

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "delta/layout.h"
+#include "job/readers.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
@@ -195,8 +196,10 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
 }
 
 void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
-  for (const Plan& draft : FindOtherDrafts(store, plan))
+  for (const Plan& draft : FindOtherDrafts(store, plan)) {
+    DeleteReadingNotes(store, draft);
     OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
+  }
 }
 
 }  // namespace nearjoin

@@ -9,7 +9,7 @@
 #include <utility>
 #include <variant>
 
-#include "node/cluster_access.h"
+#include "job/admission.h"
 #include "node/waiting_command.h"
 #include "plan/build.h"
 #include "plan/spec.h"
@@ -94,10 +94,9 @@ class Client::Caller : public Node {
   }
 
   // Before a submit, which must not outlast what this returns.
-  std::unique_ptr<WaitingCommand> JoinWaitingCommands(std::string job_id, const JobSpec& spec) {
+  std::unique_ptr<WaitingCommand> JoinWaitingCommands(const std::string& job_id, const JobSpec& spec) {
     if (options_.in_process) return nullptr;
-    for (const Address& coordinator : options_.coordinators) job_id += " " + coordinator;
-    auto command = std::make_unique<WaitingCommand>(WaitingCommandsFolder(), job_id, spec);
+    auto command = std::make_unique<WaitingCommand>(options_.key, job_id + " " + EssenceOf(spec));
     head_start_seconds_ = command->head_start_seconds();
     return command;
   }

@@ -16,6 +16,7 @@ namespace nearjoin {
 
 struct ClientOptions {
   std::vector<Address> coordinators;
+  std::string key = {};  // That all clients of the cluster have.
   // The coordinator is on the same host, so nothing is lost and nothing is sent twice.
   bool in_process = false;
   // How long to go on without a leader that can serve the request. By default it depends on the request.

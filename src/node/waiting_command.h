@@ -1,19 +1,16 @@
 // Lets a retry take the place in the order of a command that still waits for the same job's acceptance. No
-// leader may have heard that command, so it leaves a note on its own machine, which counts while it holds the
-// lock.
+// leader may have heard that command, so it shows its time to all users of its machine, in the name of an
+// abstract socket. That lasts through a pause, and goes with the process.
 #pragma once
 
-#include <filesystem>
 #include <string>
-
-#include "plan/job.pb.h"
 
 namespace nearjoin {
 
 class WaitingCommand {
  public:
-  // `job` names the cluster and the job's id. With no `folder` to write in, a command has only its own time.
-  WaitingCommand(const std::filesystem::path& folder, const std::string& job, const JobSpec& spec);
+  // `key` is the cluster's, and keeps others from forging a name. `job` tells its jobs apart.
+  WaitingCommand(const std::string& key, const std::string& job);
   ~WaitingCommand();
   WaitingCommand(const WaitingCommand&) = delete;
   WaitingCommand& operator=(const WaitingCommand&) = delete;
@@ -22,8 +19,7 @@ class WaitingCommand {
   double head_start_seconds() const { return head_start_seconds_; }
 
  private:
-  std::filesystem::path note_;
-  int lock_ = -1;
+  int socket_;
   double head_start_seconds_ = 0;
 };
 

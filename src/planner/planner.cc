@@ -310,6 +310,8 @@ Plan UpgradePlan(Plan plan) {
   // Its index has an earlier format, so every row must come from the base.
   if (plan.format_version() < kFirstWithWholeIndexes) {
     plan.clear_exact_index();
+    // A small batch is approximated only through an index.
+    if (plan.approx().has_index() && ListsToTrain(plan) == 0) plan.clear_approx();
     if (plan.has_approx()) plan.mutable_approx()->clear_index();
     if (plan.has_index()) {
       IndexPlan afresh;

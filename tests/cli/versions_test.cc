@@ -10,6 +10,7 @@
 #include "cluster/messages.pb.h"
 #include "exchange/exchange.pb.h"
 #include "ivf/ivf.pb.h"
+#include "job/ended_job.pb.h"
 #include "job/offer.pb.h"
 #include "job/opening.pb.h"
 #include "join/tile.pb.h"
@@ -43,7 +44,7 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"Outcome 2", 0x9ea8e44},      {"Ending 2", 0xc8590d7b},        {"History 1", 0xc008d348},
       {"ResultOffer 1", 0x6ef10a61}, {"IndexManifest 5", 0xc915ae53}, {"messages 6", 0xa601ec28},
       {"Plan 7", 0xcb844382},        {"Progress 7", 0x661a4ffb},      {"Leadership 7", 0x22357b93},
-      {"messages 7", 0x99fb0878},
+      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
@@ -65,6 +66,7 @@ TEST(Versions, RecordsChangeOnlyWithThem) {
   expect_known(Leadership());
   expect_known(Outcome());
   expect_known(Ending());
+  expect_known(EndedJob());
   expect_known(History());
   expect_known(ResultOffer());
   expect_known(IndexManifest());

@@ -115,6 +115,9 @@ def lose_records(cluster: Cluster, site: Site, seed: int) -> None:
         site.recorder.add(Fault("lose records", job.id, time.time()))
         for name in ("outcome.json", "ending.json"):
             storage.delete(f"{site.state}/jobs/{job.id}/{name}")
+        for file in storage.files_below(f"{site.state}/jobs/{job.id}"):
+            if f"/{job.id}/copy-" in file:
+                storage.delete(file)
         if rng.random() < 0.5:
             storage.put(f"{site.state}/queue/{job.id}", b"")
     for node in cluster.coordinators:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "job/admission.h"
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "support/memory_store.h"
@@ -68,6 +69,52 @@ TEST(ExpireRecords, KeepsWhatIsRecentUnfinishedOrNeededToCleanAnOutput) {
   EXPECT_THAT(ExpireRecords(store, "/state", 99, true), SizeIs(6));
   EXPECT_THAT(ExpireRecords(store, "/state", 99, false), SizeIs(6));
   EXPECT_THAT(store.ListNames("/state/jobs"), ElementsAre("littered", "new", "running"));
+}
+
+// Lets others act while its caller is paused before one read.
+class ExpiryTest : public testing::Test, public AgedStore {
+ protected:
+  ExpiryTest() {
+    for (const char* job_id : {"old", "new"}) {
+      JobStatus ending = StatusOf(AcceptRun(job_id, 1));
+      ending.set_state(JobStatus::CANCELLED);
+      ledger.End(ending);
+      ledger.Retire(job_id);
+    }
+  }
+
+  Plan AcceptRun(const std::string& job_id, int run) {
+    Plan plan;
+    plan.set_job_id(job_id);
+    plan.set_run_id(std::format("{}-{}", job_id, run));
+    plan.mutable_spec()->set_out("/out");
+    return ledger.Accept(plan);
+  }
+
+  std::optional<std::string> Get(const std::string& url) override {
+    if (meanwhile && url == "/state/jobs/old/ending.json") std::exchange(meanwhile, nullptr)();
+    return AgedStore::Get(url);
+  }
+
+  const Ledger ledger{*this, "/state"};
+  std::function<void()> meanwhile;
+};
+
+TEST_F(ExpiryTest, ALookForTheJobDoesNotQueueItAgain) {
+  meanwhile = [&] { EXPECT_THAT(ExpireRecords(*this, "/state", 99, false), SizeIs(2)); };
+  EXPECT_FALSE(Readmit(*this, "/state", "old"));
+  EXPECT_THAT(ledger.QueuedJobs(), SizeIs(0));
+}
+
+TEST_F(ExpiryTest, OneThatWasPausedSparesTheNextJobWithThatId) {
+  meanwhile = [&] {
+    ExpireRecords(*this, "/state", 99, false);
+    AcceptRun("old", 2);
+  };
+  ExpireRecords(*this, "/state", 99, false);
+  ASSERT_TRUE(Stat("/state/jobs/old/plan.json"));
+  Delete("/state/jobs/old/plan.json");  // It may also be paused just before this call.
+  EXPECT_EQ(ledger.ReadPlan("old").value_or(Plan()).run_id(), "old-2");
 }
 
 }  // namespace

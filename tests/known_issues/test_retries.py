@@ -1,14 +1,15 @@
 """A retry should have the turn of the command that it repeats, wherever it runs."""
 
 import signal
+import subprocess
 
 from harness import SUPERSEDED
 from open_bugs import NIGHT, known_issue, setting_up
 from oracle import read_rows
 
 
-@known_issue("only a note in its user's own folder tells of a command that no leader has heard")
-def test_another_users_retry_replaces_no_later_result(
+@known_issue("only its own machine knows of a command that no leader has heard")
+def test_another_machines_retry_replaces_no_later_result(
     nearjoin, start_cluster, small_tables, tmp_path, trigger
 ):
     with setting_up():
@@ -32,7 +33,8 @@ def test_another_users_retry_replaces_no_later_result(
         cluster.restart(leader)
         nearjoin.run(*join, "-k", 2)
         later = read_rows(tmp_path / "out")
-        home = {"XDG_STATE_HOME": tmp_path / "other-home"} if trigger else {}
-        retry = nearjoin.run(*earlier, env=home, code=None)
+        launcher = ["unshare", "--map-root-user", "--time", "--fork"] if trigger else []  # Its own clock.
+        command = [*launcher, *map(str, first.args)]
+        retry = subprocess.run(command, capture_output=True, text=True, timeout=200, check=False)
         assert retry.returncode in (0, SUPERSEDED), retry.stderr
     assert read_rows(tmp_path / "out") == later

@@ -2,6 +2,7 @@
 
 #include "plan/build.h"
 #include "planner/doubts.h"
+#include "planner/planner.h"
 #include "table/reading/table_file.h"
 
 namespace nearjoin {
@@ -40,6 +41,22 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
     plan->set_format_version(kBuildGeneration);
     EXPECT_EQ(DoubtAboutSnapshots(*plan), "");
   }
+}
+
+TEST(Upgrade, OnlyAJoinThatWouldTrainListsStaysApproximateWithoutItsIndex) {
+  Plan plan;
+  plan.set_format_version(5);
+  plan.mutable_spec()->set_approx(true);
+  plan.mutable_spec()->set_recall(0.9);
+  plan.mutable_spec()->set_k(10);
+  plan.mutable_queries()->set_rows(600);
+  plan.mutable_base()->set_rows(60'000);
+  for (Snapshot* table : {plan.mutable_queries(), plan.mutable_base()}) table->set_dims(128);
+  plan.mutable_approx()->set_lists(200);
+  plan.mutable_approx()->mutable_index()->set_lists(200);
+  EXPECT_FALSE(UpgradePlan(plan).has_approx());
+  plan.mutable_spec()->set_nprobe(4);
+  EXPECT_EQ(UpgradePlan(plan).approx().lists(), 200);
 }
 
 }  // namespace

@@ -271,7 +271,11 @@ void Mishaps::LoseRecords() {
     world_.timeline.Trace("the records of {} are {}", job_id, is_restored ? "restored" : "half deleted");
     for (const char* name : {"outcome.json", "ending.json"})
       world_.store.Delete(JobFile(kStateUrl, job_id, name));
-    if (is_restored) Ledger(world_.store, kStateUrl).Enqueue(job_id);
+    for (const std::string& name : world_.store.ListNames(std::format("{}/jobs/{}", kStateUrl, job_id))) {
+      if (name.starts_with("copy-")) world_.store.Delete(JobFile(kStateUrl, job_id, name));
+    }
+    const Ledger ledger(world_.store, kStateUrl);
+    if (is_restored) ledger.Requeue(ledger.ReadPlan(job_id).value());
     if (timing_.is_calm || world_.timeline.now() > timing_.storm_seconds) return;
     for (const Address& node : cast_.coordinators) RestartAfter(node, 0);
   };

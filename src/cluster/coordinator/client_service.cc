@@ -161,15 +161,17 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
                               .state_url = queue_.state_url(),
                               .submitted_us = pending.asked_us,
                               .nonce = runtime_.Random()};
-  // A command with other options must not cost that one its id.
-  const bool has_namesake = std::ranges::any_of(pending_ | std::views::values, [&](const Pending& other) {
+  if (submission.state_url == LocalStateUrl(submission.spec)) throw Error(refusal);
+  const auto is_namesake = [&](const Pending& other) {
     return other.submit.job_id() == submission.job_id && !IsSameJob(other.submit.spec(), submission.spec);
-  });
-  if (has_namesake || submission.state_url == LocalStateUrl(submission.spec)) throw Error(refusal);
-  auto winner =
-      co_await scope_.Try([&store = runtime_.store(), submission, refusal, prove_lead = hooks_.prove_lead] {
+  };
+  const OtherTries tries{.are_possible = unsettled_.contains(submission.job_id) ||
+                                         (took_over_at_ && pending.asked_at < *took_over_at_ + kBeatSeconds),
+                         .has_namesake = std::ranges::any_of(pending_ | std::views::values, is_namesake)};
+  auto winner = co_await scope_.Try(
+      [&store = runtime_.store(), submission, refusal, tries, prove_lead = hooks_.prove_lead] {
         prove_lead();  // Or the draft might be a later leader's.
-        return ForestallDrafts(store, submission, refusal);
+        return ForestallDrafts(store, submission, refusal, tries);
       });
   if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
   NoteForestalled(*winner);
@@ -201,6 +203,7 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
     refusal = error;
   }
   if (refusal) admission = co_await Refuse(pending, *refusal);
+  unsettled_.erase(admission->plan.job_id());
   // A job without an id may take up an interrupted one, whose deadline no longer holds.
   if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
   if (!admission->ending && admission->plan.steps().empty() &&
@@ -212,8 +215,19 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   QueuedJob* job = Enqueue(*admission);
   if (job != nullptr) job->min_workers = std::min(job->min_workers, submit.min_workers());
   const JobStatus status = job != nullptr ? hooks_.status_of(*job) : *admission->ending;
+  // A job that starts at once reads its inputs as soon as the leader could.
+  const bool may_wait = job != nullptr && admission->is_new &&
+                        queue_.state_url() != LocalStateUrl(submit.spec()) &&
+                        (queue_.jobs().size() > 1 || roster_.alive() < job->min_workers);
+  const auto waiting = may_wait ? job->plan : nullptr;
   hooks_.on_queued();
+  if (waiting) co_await summer_.Begin(waiting).Within(scope_.life());
   co_return status;
+}
+
+bool ClientService::IsWaiting(const Plan& plan) {
+  const QueuedJob* job = queue_.Find(plan.job_id());
+  return job != nullptr && hooks_.status_of(*job).state() == JobStatus::QUEUED;
 }
 
 ClientService::Pending ClientService::FirstCommand(Pending one) const {
@@ -278,6 +292,7 @@ Future<Admission> ClientService::Accept(Plan draft) {
         return nearjoin::Accept(store, draft, pool, tries > 1);
       });
     } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable) unsettled_.insert(draft.job_id());
       if (error.kind() != ErrorKind::kUnavailable || tries == kTriesOfADraft) throw;
     }
   }

@@ -3,9 +3,11 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/input_summer.h"
 #include "cluster/coordinator/job_queue.h"
 #include "cluster/coordinator/second_opinions.h"
 
@@ -28,6 +30,7 @@ class ClientService {
         roster_(roster),
         opinions_(opinions),
         hooks_(std::move(hooks)),
+        took_over_at_(has_predecessor ? std::optional(runtime.Now()) : std::nullopt),
         knows_submits_at_(runtime.Now() + (has_predecessor ? kTakeOverSeconds : 0)) {}
 
   Detached OnRequest(Address client, Request request);
@@ -55,6 +58,7 @@ class ClientService {
   Pending FirstCommand(Pending one) const;
   Future<Admission> Draft(const Pending& pending);
   Future<Admission> Accept(Plan draft);
+  bool IsWaiting(const Plan& plan);
   bool MayPass(const Error& error) const;
   // Why this leader takes no new job like this one at present.
   std::optional<Error> Obstacle(const Request::Submit& submit) const;
@@ -69,8 +73,11 @@ class ClientService {
   const Roster& roster_;
   SecondOpinions& opinions_;
   Hooks hooks_;
+  const std::optional<double> took_over_at_;
   const double knows_submits_at_;  // Those that waited on the leader before it have been repeated by then.
   std::map<std::string, Pending> pending_;  // By request.
+  std::set<std::string> unsettled_;         // The ids under which a plan of this leader may yet land.
+  InputSummer summer_{runtime_, std::bind_front(&ClientService::IsWaiting, this)};
   Scope scope_{runtime_};
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/free_memory.h"
 #include "cluster/worker/loading/borrowing.h"
+#include "job/input_sums.h"
 #include "job/ledger.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
@@ -57,8 +58,9 @@ WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, H
       orders_(orders),
       plan_relay_(context_, {}, {[this] { ReadPlan(); }, std::bind_front(&WorkerJob::Begin, this)}),
       scope_(runtime) {
-  context_.store =
-      std::make_shared<GuardedStore>(runtime.store(), orders.state_url(), GuardedStore::Role::kWorker);
+  const std::shared_ptr<Store> proving = WithInputSums(runtime.store(), orders.state_url(), orders.job_id());
+  context_.store = {new GuardedStore(*proving, orders.state_url(), GuardedStore::Role::kWorker),
+                    [proving](const GuardedStore* store) { delete store; }};
   Tick();
 }
 

@@ -100,7 +100,18 @@ struct Found {
   bool has_stream = false;
 };
 
-Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
+void DropLaterLinks(Found& found, const std::set<std::string>& earlier) {
+  const std::string real_root = FollowLinks(found.root);
+  std::erase_if(found.files, [&](const ObjectInfo& file) {
+    // An earlier listing may have taken a partition for a checksum.
+    return !earlier.contains(file.url) &&
+           std::ranges::none_of(SegmentsBelow(found.root, file.url), IsHidden) &&
+           FollowLinks(file.url) != real_root + file.url.substr(found.root.size());
+  });
+}
+
+Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<std::string>& earlier,
+                         Pool& pool) {
   const std::string url = WithoutStreamLog(named);
   Found found{.root = url};
   Segments pattern;
@@ -126,6 +137,10 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
   RequireNoManagedFiles(url, objects, found.files);
   DropFilesBesideSavedDatasets(store, found.files, pool);
   if (pattern.empty() && !is_finished) RequireFirstBatch(store, url, objects, found.files);
+  if (!earlier.empty()) {
+    DropLaterLinks(found, earlier);
+    DropLaterBatches(store, objects, found.files, earlier);
+  }
   DropUncommittedFiles(store, objects, found.files, /*asked=*/url != named, pool);
   if (found.files.empty() && !is_finished) {
     throw Error(
@@ -135,12 +150,14 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
   return found;
 }
 
-Found Find(Store& store, const std::string& url, std::optional<int64_t> version, Pool& pool) {
+Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
+           const std::set<std::string>& earlier, Pool& pool) {
   const auto file = FileAt(store, url);
   if (!file) {
     if (auto table = delta::ReadTable(store, url, version)) return {.delta_table = std::move(table)};
   }
-  return file ? Found{.root = FolderOf(url), .files = {*file}} : FindInFolderOrGlob(store, url, pool);
+  return file ? Found{.root = FolderOf(url), .files = {*file}}
+              : FindInFolderOrGlob(store, url, earlier, pool);
 }
 
 [[noreturn]] void RefuseSecondName(std::string_view first, std::string_view second) {
@@ -199,12 +216,12 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
 
 }  // namespace
 
-Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
+Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier) {
   if (spec.has_scan()) return ListScan(store, spec, pool);
   const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
   std::vector<Found> found(urls.size());
-  pool.ParallelFor(urls.size(), [&](size_t i) { found[i] = Find(store, urls[i], version, pool); });
+  pool.ParallelFor(urls.size(), [&](size_t i) { found[i] = Find(store, urls[i], version, earlier, pool); });
   if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
   Listing listing = ListPlainFiles(store, urls, found, pool);
   listing.has_stream = std::ranges::any_of(found, &Found::has_stream);

@@ -60,7 +60,8 @@ struct Listing {
   bool has_stream = false;  // It takes in a Spark stream's folder. A stored listing does not keep this.
 };
 
-Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
+// Given the files that an `earlier` listing found, it leaves out the links and a stream's batches since then.
+Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier = {});
 
 // Those whose names differ only in letter case. deltalake adds one when an append spells a name in another.
 std::vector<std::string> TwinColumns(const arrow::Schema& schema);

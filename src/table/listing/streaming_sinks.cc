@@ -67,6 +67,14 @@ std::optional<uint64_t> BatchOf(const std::string& url) {
   return is_entry ? std::optional(batch) : std::nullopt;
 }
 
+std::map<std::string, Entries> FindSinks(std::span<const ObjectInfo> seen) {
+  std::map<std::string, Entries> sinks;
+  for (const ObjectInfo& object : seen) {
+    if (const auto batch = BatchOf(object.url)) sinks[FolderOf(FolderOf(object.url))][*batch] = object.url;
+  }
+  return sinks;
+}
+
 Error UnclearFile(const std::string& sink, const std::string& file, bool log_is_whole) {
   return {
       ErrorKind::kInput,
@@ -94,11 +102,7 @@ bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::
 
 void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
                           bool asked, Pool& pool) {
-  std::map<std::string, Entries> sinks;
-  for (const ObjectInfo& object : seen) {
-    if (const auto batch = BatchOf(object.url)) sinks[FolderOf(FolderOf(object.url))][*batch] = object.url;
-  }
-  for (const auto& [sink, entries] : sinks) {
+  for (const auto& [sink, entries] : FindSinks(seen)) {
     if (std::ranges::none_of(files, [&](const ObjectInfo& file) { return IsWithin(file.url, sink); }))
       continue;
     const std::optional<Names> committed = CommittedNames(store, entries, pool);
@@ -111,6 +115,27 @@ void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::v
       if (!IsWithin(file.url, sink) || (committed && committed->contains(NameOf(file.url)))) return false;
       if (asked && is_whole) return true;
       throw UnclearFile(sink, file.url, is_whole);
+    });
+  }
+}
+
+void DropLaterBatches(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
+                      const std::set<std::string>& earlier) {
+  for (const auto& [sink, entries] : FindSinks(seen)) {
+    Names wanted;
+    for (const std::string& url : earlier) {
+      if (IsWithin(url, sink)) wanted.emplace(NameOf(url));
+    }
+    Names committed;
+    for (uint64_t next = 0; const auto& [batch, entry] : entries) {
+      if (std::ranges::includes(committed, wanted)) break;
+      if (batch != next && !entry.ends_with(kCompact)) continue;
+      committed.merge(NamesIn(store, entry));
+      next = batch + 1;
+    }
+    if (!std::ranges::includes(committed, wanted)) continue;
+    std::erase_if(files, [&](const ObjectInfo& file) {
+      return IsWithin(file.url, sink) && !committed.contains(NameOf(file.url));
     });
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,11 @@ bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::
 // if the user `asked` for that and the log is whole, with all its files. Otherwise it throws kInput.
 void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
                           bool asked, Pool& pool);
+
+// Of the `files` in such a sink, keeps only those of the first batches that name all its `earlier` ones, if
+// there are such batches.
+void DropLaterBatches(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
+                      const std::set<std::string>& earlier);
 
 // Throws kInput if `folder` is a sink that has files, but no entry in its log yet. No listing of objects
 // shows that log.

@@ -271,9 +271,13 @@ TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoWhenTheJobEnds) {
   EXPECT_EQ(Probes(), 0);
 }
 
+void FailToQueue(const Address& /*writer*/, const std::string& url) {
+  if (url.ends_with("/queue/job")) throw Error(ErrorKind::kUnavailable, "HTTP 500");
+}
+
 TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoAtACtrlC) {
   Prepare(job, "/out", "/in-job");
-  leader.down = std::string(kStateUrl) + "/queue/job";
+  world.around_write = FailToQueue;
   ASSERT_TRUE(Ask("first", SubmitOf(job)).has_try_again());
   world.store.Delete(JobFile(kStateUrl, job.id, "plan.json"));
   ASSERT_EQ(Probes(), 1);
@@ -287,9 +291,9 @@ TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoAtACtrlC) {
 
 TEST_F(WaitingJobsTest, OneWhosePlanLandedDespiteAFaultIsListedOnce) {
   Prepare(job, "/out", "/in-job");
-  leader.down = std::string(kStateUrl) + "/queue/job";
+  const auto sound = std::exchange(world.around_write, FailToQueue);
   ASSERT_TRUE(Ask("first", SubmitOf(job, 0, kWorkers)).has_try_again());
-  leader.down.clear();
+  world.around_write = sound;
   Request watch;
   watch.mutable_watch()->set_job_id(job.id);
   ASSERT_TRUE(Ask("first", watch, 3).has_job());

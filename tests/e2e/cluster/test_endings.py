@@ -1,5 +1,6 @@
 """What a job's end and a clean-up may delete, and what clients hear of a job."""
 
+import json
 import os
 import shutil
 import signal
@@ -29,6 +30,24 @@ def test_a_retry_has_the_turn_of_the_command_that_still_waits(
     cluster.resume(cluster.coordinators[0])
     nearjoin.run(*join, "-k", 2)
     nearjoin.run(*earlier, code=SUPERSEDED)
+    assert read_table(tmp_path / "out").num_rows == 100
+
+
+def test_so_has_one_with_another_home_and_another_name_for_the_cluster(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    cluster = start_cluster(1)
+    cluster.pause(cluster.coordinators[0])
+    join = ["join", *small_tables, "--out", tmp_path / "out"]
+    earlier = [*join, "--job-id", "earlier", "-k", 1]
+    first = start_asking(nearjoin, *earlier, "--cluster", cluster.file)
+    assert "trying for up to" in first.stderr.readline()
+    first.send_signal(signal.SIGSTOP)
+    cluster.resume(cluster.coordinators[0])
+    nearjoin.run(*join, "-k", 2, "--cluster", cluster.file)
+    address = json.loads(cluster.file.read_text())["address"].replace("127.0.0.1", "localhost")
+    client = ["--cluster", address, "--credentials", next(cluster.folder.rglob("client.json"))]
+    nearjoin.run(*earlier, *client, env={"XDG_STATE_HOME": tmp_path / "other-home"}, code=SUPERSEDED)
     assert read_table(tmp_path / "out").num_rows == 100
 
 

@@ -170,8 +170,8 @@ def test_cancel_is_too_late_for_a_job_that_only_the_log_knows_as_committed(
     wait_for_empty_queue(tmp_path)
     digest = nearjoin.json("digest", "nights")["digest"]
     stop(own_cluster)
-    for name in ("outcome.json", "ending.json"):
-        (tmp_path / "state/jobs/night-1" / name).unlink()
+    for name in ("outcome.json", "ending.json", "copy-*.json"):
+        next((tmp_path / "state/jobs/night-1").glob(name)).unlink()
     state = tmp_path / "state"
     if is_moved:
         state = state.rename(tmp_path / "moved")

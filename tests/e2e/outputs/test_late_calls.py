@@ -6,7 +6,7 @@ import threading
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from harness import INPUT, wait_until
+from harness import CANCELLED, INPUT, USAGE, wait_until
 from minio import Minio
 from s3_front import s3_front
 
@@ -113,3 +113,48 @@ def test_a_damaged_part_is_made_again(nearjoin, minio, small_tables, name):
         nearjoin.run("join", *small_tables, "--out", out, env=env)
     assert damaged
     assert read(minio, out) == sound
+
+
+@pytest.mark.parametrize("taken", [["plan"], ["outcome", "ending"], ["plan", "outcome", "ending"]])
+def test_late_deletions_leave_an_ended_job_its_ending(nearjoin, start_cluster, small_tables, tmp_path, taken):
+    state = tmp_path / "state"
+    cluster = start_cluster(1, "--threads", 1, "--state", state)
+    job = ["--job-id", "night", "--cluster", cluster.file]
+    join = ["join", *small_tables, "--out", tmp_path / "out", *job]
+    nearjoin.run(*join, "--min-workers", 2, "--detach")
+    nearjoin.run("cancel", *job)
+    wait_until(lambda: not (state / "queue/night").exists())
+    cluster.kill(cluster.coordinators[0])
+    for record in taken:
+        (state / f"jobs/night/{record}.json").unlink()
+    cluster.restart(cluster.coordinators[0])
+    nearjoin.run(*join, code=CANCELLED)
+    assert "other options" in nearjoin.run(*join, "-k", 1, code=USAGE).stderr
+
+
+def test_a_refusal_by_a_leader_that_is_denied_the_output_keeps_out_a_late_plan(
+    nearjoin, minio, start_cluster, small_tables
+):
+    state, outputs, plans, is_dead = f"{minio.new_bucket()}/state", minio.new_bucket(), [], threading.Event()
+
+    def hold_the_plan(exchange):
+        if not is_dead.is_set() and writes(exchange, "/plan.json"):
+            plans.append(exchange.body)
+            is_dead.wait(200)
+            return exchange.refuse(504, "GatewayTimeout")
+        if is_dead.is_set() and exchange.path.startswith(outputs.removeprefix("s3:/")):
+            return exchange.refuse(403, "AccessDenied")
+        return exchange.pass_on()
+
+    with s3_front(minio, hold_the_plan) as env:
+        cluster = start_cluster(1, "--threads", 1, "--state", state, env=env)
+        job = ["--job-id", "night", "--cluster", cluster.file, "--patience", 200]
+        command = nearjoin.start("join", *small_tables, "--out", f"{outputs}/out", *job)
+        wait_until(lambda: plans)
+        cluster.kill(cluster.coordinators[0])
+        is_dead.set()
+        cluster.restart(cluster.coordinators[0])
+        assert command.wait(200) == INPUT
+        with pytest.raises(minio.client.exceptions.ClientError, match="PreconditionFailed"):
+            minio.client.put_object(**key(f"{state}/jobs/night/plan.json"), Body=plans[0], IfNoneMatch="*")
+        cluster.down()

@@ -188,3 +188,44 @@ def test_no_queued_job_keeps_inputs_that_its_generation_misread(
     assert read_rows(Path("out/grown")) == expected()
     for job in ("filtered", "keyed", "checksums", "half", "stream", "twins", "recalled", "half-by-glob"):
         assert "submit it again" in nearjoin.run("wait", job, *client, code=INPUT).stderr
+
+
+def test_what_its_inputs_have_gained_or_lost_since_fails_no_queued_job(
+    nearjoin, start_cluster, endless_tables, tmp_path
+):
+    rows = pq.read_table("rows.parquet")
+
+    def add_batch(batch):
+        pq.write_table(rows, f"stream/{part(batch)}")
+        Path(f"stream/_spark_metadata/{batch}").write_text("v1\n" + json.dumps({"path": part(batch)}))
+
+    Path("stream/_spark_metadata").mkdir(parents=True)
+    add_batch(0)
+    Path("linked").mkdir()
+    pq.write_table(rows, "linked/rows.parquet")
+    write_deltalake("trimmed", rows)
+    write_deltalake("twins", rows.append_column("ID", rows["id"]))
+    sound, state = ("stream", "linked", "trimmed"), ["--threads", 1, "--state", tmp_path / "state"]
+    cluster = start_cluster(1, *state)
+    submit = ["join", "--detach", "--cluster", cluster.file, "--job-id"]
+    nearjoin.run(*submit, "ahead", *endless_tables, "--out", "ahead")
+    for job in (*sound, "twins"):
+        nearjoin.run(*submit, job, "--queries", "rows.parquet", "-k", 3, "--base", job, "--out", f"out/{job}")
+    cluster.down()
+    for job in (*sound, "twins"):
+        file = tmp_path / "state/jobs" / job / "plan.json"
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"format_version": 3}))
+    add_batch(1)
+    pq.write_table(rows, f"stream/{part(2)}")
+    Path("linked/latest.parquet").symlink_to("rows.parquet")
+    for table in ("trimmed", "twins"):
+        write_deltalake(table, rows[:5], mode="overwrite", schema_mode="overwrite")
+        DeltaTable(table).create_checkpoint()
+        Path(table, f"_delta_log/{0:020}.json").unlink()
+
+    client = ["--cluster", start_cluster(1, *state).file]
+    nearjoin.run("cancel", "ahead", *client)
+    for job in sound:
+        nearjoin.run("wait", job, *client)
+        assert read_rows(Path("out", job)) == expected()
+    assert "submit it again" in nearjoin.run("wait", "twins", *client, code=INPUT).stderr

@@ -1,0 +1,35 @@
+// A cluster's job leaves a note in each result or index that it reads, so that `clean` keeps that version
+// without knowing the cluster. Other tools' tables get none.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "plan/plan.pb.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+struct VersionRead {
+  std::string table_url;
+  int64_t version = 0;
+};
+
+// Of Delta tables, an index included.
+std::vector<VersionRead> VersionsRead(const Plan& plan);
+
+// Neither throws, since a job may read a table that it cannot write.
+void WriteReadingNotes(Store& store, const Plan& plan);
+void DeleteReadingNotes(Store& store, const Plan& plan);
+
+struct ReadingNote {
+  ObjectInfo file;
+  int64_t version = 0;
+  std::string run_id;
+  std::string state_url;  // Empty if the note may not be read.
+};
+
+std::vector<ReadingNote> ListReadingNotes(Store& store, const std::string& table_url);
+
+}  // namespace nearjoin
