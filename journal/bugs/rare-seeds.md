@@ -12,7 +12,9 @@
 
 **Cost.** Each review of a crew looks at every worker once more. That was not timed.
 
-## Seed 12351 of 328996e3 (open)
+## Seed 12351 of 328996e3
 
 A leader without the inputs had lost its only worker, and refused a sound job. Another leader's draft was still there, so the refusal was stored as a failure.
-The judge excuses that refusal but not the failure, and stays so. No fix was tried. `brief_faults_test.cc` expects the failure.
+The judge excuses that refusal but not the failure, and stays so.
+The client is now told to try again, unless all workers lack the inputs too. So if they really were deleted after a first try, and no worker is up, it exits with 4.
+The test is `ALeaderWithoutInputsStoresAFailureOnlyIfTheWorkersLackThemToo`.

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "job/commit.h"
+#include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/opening.h"
 #include "job/origin.h"
@@ -251,6 +252,7 @@ std::optional<Admission> ForestallDrafts(Store& store, const Submission& submiss
         (refusal.kind() == ErrorKind::kInput &&
          std::string_view(refusal.what()).find(plan.state_url() + "/") != std::string::npos))
       throw Error(refusal);
+    if (!tries.inputs_are_gone && FindUnseenInput(store, submission.spec)) throw Error(refusal);
     return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
   } catch (const Error& error) {
     throw Error(ErrorKind::kUnavailable, error.what(), error.hint());

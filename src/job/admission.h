@@ -67,6 +67,8 @@ Admission Forestall(Store& store, const Submission& submission);
 struct OtherTries {
   bool are_possible = false;
   bool has_namesake = false;  // A command with other options is being admitted, and must not lose its id.
+  bool inputs_are_gone =
+      false;  // The workers say so. Otherwise those that a draft has seen may only be unmounted here.
 };
 
 // Before a refusal is told. If an earlier try has left a draft, its plan may still land, so this takes the id

@@ -97,8 +97,7 @@ template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {
   Record record;
   const std::string url = JobFile(state_url_, job_id, name);
-  const auto is_restored = [&] { return std::string_view(name) == kPlan && RestorePlan(job_id); };
-  if (!ReadRecord(store_, url, record) && !(is_restored() && ReadRecord(store_, url, record)))
+  if (!(std::string_view(name) == kPlan ? ReadRequest(job_id, record) : ReadRecord(store_, url, record)))
     return std::nullopt;
   if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   // The records may have been moved since it was written.
@@ -150,6 +149,27 @@ bool Ledger::RestorePlan(const std::string& job_id) const {
   return true;
 }
 
+// That copy also stands in for a plan that is damaged.
+bool Ledger::ReadRequest(const std::string& job_id, google::protobuf::Message& plan) const {
+  const std::string url = JobFile(state_url_, job_id, kPlan);
+  try {
+    return ReadRecord(store_, url, plan) || (RestorePlan(job_id) && ReadRecord(store_, url, plan));
+  } catch (const DamagedRecord& damage) {
+    try {
+      plan.Clear();
+      if (!ReadRecord(store_, state_url_ + "/queue/" + job_id, plan)) throw;
+    } catch (const DamagedRecord&) {
+      throw DamagedRecord(damage);
+    }
+  }
+  try {
+    store_.Put(url, ToJson(plan));
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;  // Otherwise this process may only read.
+  }
+  return true;
+}
+
 // The ending goes first, since alone it counts for no other run, and the plan alone would be a job.
 void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
   End(ending);
@@ -186,8 +206,14 @@ std::vector<std::string> Ledger::ListQueue(bool only_older) const {
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
   auto accepted = Read<Plan>(job_id, kPlan);
   if (!accepted || IsLaidOut(*accepted)) return accepted;
-  auto latest = ReadRevised(*accepted);
-  return std::move(latest ? latest : accepted);
+  try {
+    if (auto latest = ReadRevised(*accepted)) return latest;
+  } catch (const DamagedRecord&) {
+    // The request is enough for all but running the job, which meets this error again, and publishing it.
+    const auto outcome = ReadOutcome(*accepted);
+    if (outcome && outcome->status().state() == JobStatus::COMMITTED && !ReadEnding(*accepted)) throw;
+  }
+  return accepted;
 }
 
 std::optional<Plan> Ledger::ReadNext(const Plan& plan) const {

@@ -103,6 +103,7 @@ class Ledger {
 
  private:
   void PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const;
+  bool ReadRequest(const std::string& job_id, google::protobuf::Message& plan) const;
   bool RestorePlan(const std::string& job_id) const;
   std::vector<std::string> ListQueue(bool only_older) const;
   std::optional<Plan> ReadNext(const Plan& plan) const;

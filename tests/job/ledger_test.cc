@@ -58,6 +58,10 @@ TEST_F(LedgerTest, ALongListOfFilesIsStoredSmallAndComesBackWhole) {
   char& letter = stored[stored.size() / 2];
   letter = letter == 'A' ? 'B' : 'A';
   store.Put("/state/jobs/job/plan.json", stored);
+  EXPECT_EQ(ToJson(*ledger.ReadPlan("job")), whole);
+  ledger.Dequeue("job");
+  EXPECT_EQ(ToJson(*ledger.ReadPlan("job")), whole) << "the queue's copy has mended it";
+  store.Put("/state/jobs/job/plan.json", stored);
   EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "is damaged"));
 }
 

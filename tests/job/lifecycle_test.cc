@@ -135,6 +135,7 @@ TEST_F(LifecycleTest, ARerunDoesNotTakeUpACancelledJob) {
 TEST_F(LifecycleTest, ADamagedPlanDoesNotBlockLaterJobs) {
   const Plan first = Submit();
   store.Put(state_url + "/jobs/" + first.job_id() + "/plan.json", "{");
+  store.Put(state_url + "/queue/" + first.job_id(), "{");
   EXPECT_NE(Submit().run_id(), first.run_id());
 }
 

@@ -165,14 +165,31 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
   const auto is_namesake = [&](const Pending& other) {
     return other.submit.job_id() == submission.job_id && !IsSameJob(other.submit.spec(), submission.spec);
   };
-  const OtherTries tries{.are_possible = unsettled_.contains(submission.job_id) ||
-                                         (took_over_at_ && pending.asked_at < *took_over_at_ + kBeatSeconds),
-                         .has_namesake = std::ranges::any_of(pending_ | std::views::values, is_namesake)};
-  auto winner = co_await scope_.Try(
-      [&store = runtime_.store(), submission, refusal, tries, prove_lead = hooks_.prove_lead] {
-        prove_lead();  // Or the draft might be a later leader's.
-        return ForestallDrafts(store, submission, refusal, tries);
-      });
+  OtherTries tries{.are_possible = unsettled_.contains(submission.job_id) ||
+                                   (took_over_at_ && pending.asked_at < *took_over_at_ + kBeatSeconds),
+                   .has_namesake = std::ranges::any_of(pending_ | std::views::values, is_namesake)};
+  const auto forestall = [&] {
+    return scope_.Try(
+        [&store = runtime_.store(), submission, refusal, tries, prove_lead = hooks_.prove_lead] {
+          prove_lead();  // Or the draft might be a later leader's.
+          return ForestallDrafts(store, submission, refusal, tries);
+        });
+  };
+  std::optional<Admission> winner;
+  std::optional<Error> doubt;
+  try {
+    winner = co_await forestall();
+  } catch (const Error& error) {
+    if (std::string_view(error.what()) != refusal.what()) throw;
+    doubt = error;
+  }
+  if (doubt) {
+    Plan request;
+    *request.mutable_spec() = submission.spec;
+    tries.inputs_are_gone = co_await opinions_.NoWorkerFindsInputs(request).Within(scope_.life());
+    if (!tries.inputs_are_gone) throw Error(*doubt);
+    winner = co_await forestall();
+  }
   if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
   NoteForestalled(*winner);
   co_return std::move(*winner);

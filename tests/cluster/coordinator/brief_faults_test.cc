@@ -48,8 +48,7 @@ TEST_F(BriefFaultsTest, ARefusalDoesNotWaitForAHistoryThatCannotBeWritten) {
   }
 }
 
-// Expected to fail: see the README. A fix makes this test fail until it asks for no ending.
-TEST_F(BriefFaultsTest, KnownIssueALeaderWithoutInputsOrAnyoneToAskStoresAFailure) {
+TEST_F(BriefFaultsTest, ALeaderWithoutInputsStoresAFailureOnlyIfTheWorkersLackThemToo) {
   world.CrashAll();
   Prepare(job, "/out", "/in/rows");
   Pool pool;
@@ -63,6 +62,12 @@ TEST_F(BriefFaultsTest, KnownIssueALeaderWithoutInputsOrAnyoneToAskStoresAFailur
   request.mutable_submit()->set_job_id(job.id);
   *request.mutable_submit()->mutable_spec() = job.spec;
   request.mutable_submit()->set_min_workers(1);
+  EXPECT_TRUE(Ask("first", request, 10).has_try_again());
+  EXPECT_FALSE(Ledger(world.store, kStateUrl).ReadEnding(job.id));
+  world.store.DeleteFolder(kInputsUrl);
+  for (const Address& worker : workers) world.Start(worker);
+  world.timeline.RunFor(5);
+  auditor.NoteSubmit(job.id);
   EXPECT_EQ(Ask("first", request, 10).job().state(), JobStatus::FAILED);
 }
 
