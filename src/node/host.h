@@ -61,6 +61,7 @@ class Host {
 
   void Deliver(const Address& from, const Address& to, Message message);
 
+  Pool freeing_pool_;  // It outlives every scratch file.
   // In this order, so that the threads end before the nodes that their work points into.
   Scratch scratch_;
   std::unique_ptr<Cache> cache_;

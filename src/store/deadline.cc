@@ -51,13 +51,14 @@ struct Experience {
     return patience.Seconds(least_seconds * (is_silent ? kSilentMountShare : 1), Now());
   }
 
-  void NoteAnswerAfter(double seconds) {
+  void NoteAnswerAfter(double seconds, double waited) {
     const std::lock_guard lock(mutex);
-    patience.NoteAnswerAfter(seconds, Now());
+    patience.NoteLateAnswer(seconds, waited, Now());
   }
 
-  void NoteReturn(const std::string& url) {
+  void NoteReturn(const std::string& url, bool is_timely) {
     const std::lock_guard lock(mutex);
+    if (is_timely) patience.NoteTimelyAnswer();
     std::erase_if(silent, [&](const auto& mount) { return IsWithin(url, mount.first); });
   }
 
@@ -113,7 +114,7 @@ struct Errands {
 
   void NoteAnswer() {
     if (silent_seconds == 0) return;
-    experience.NoteAnswerAfter(silent_seconds + (left_at ? Now() - *left_at : 0));
+    experience.NoteAnswerAfter(silent_seconds + (left_at ? Now() - *left_at : 0), silent_seconds);
     experience.late_answers += left_at ? 1 : 0;
     silent_seconds = 0;
   }
@@ -133,7 +134,7 @@ void Serve(const std::shared_ptr<Errands>& errands) {
     } catch (...) {
       error = std::current_exception();
     }
-    experience.NoteReturn(errands->url);
+    experience.NoteReturn(errands->url, !error && !deadline::IsGivenUp());
     lock.lock();
     if (!error) errands->NoteAnswer();
     errands->error = std::move(error);

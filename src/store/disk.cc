@@ -91,11 +91,39 @@ class Volume {
   off_t end_ = 0;
 };
 
+// The cells of files that have ended, until their room is given back.
+class SpentCells {
+ public:
+  void Add(std::shared_ptr<Volume> volume, std::vector<off_t> cells) {
+    const std::scoped_lock lock(mutex_);
+    files_.emplace_back(std::move(volume), std::move(cells));
+  }
+
+  // False if there is none.
+  bool FreeOne() {
+    std::unique_lock lock(mutex_);
+    if (files_.empty()) return false;
+    const std::shared_ptr<Volume> volume = files_.back().first;
+    std::vector<off_t>& cells = files_.back().second;
+    const off_t cell = cells.back();
+    cells.pop_back();
+    if (cells.empty()) files_.pop_back();
+    lock.unlock();
+    volume->FreeCell(cell);
+    return true;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<std::shared_ptr<Volume>, std::vector<off_t>>> files_;
+};
+
 // A job may have thousands of scratch files, and a process only so many open ones. So they share a few
 // volumes, each of which is open while some file uses it.
 class LocalDisk final : public Disk {
  public:
-  explicit LocalDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  LocalDisk(std::filesystem::path folder, Deferrer later)
+      : folder_(std::move(folder)), later_(std::move(later)) {}
 
   std::string name() const override { return folder_; }
   std::unique_ptr<File> Create() override;
@@ -109,8 +137,24 @@ class LocalDisk final : public Disk {
     return volume;
   }
 
+  void Free(std::shared_ptr<Volume> volume, std::vector<off_t> cells) {
+    if (cells.empty()) return;
+    spent_->Add(std::move(volume), std::move(cells));
+    later_([spent = spent_] {
+      while (spent->FreeOne()) continue;
+    });
+  }
+
+  // The room that is taken does not grow while some waits to be given back.
+  off_t TakeCellOf(Volume& volume) {
+    spent_->FreeOne();
+    return volume.TakeCell();
+  }
+
  private:
   std::filesystem::path folder_;
+  Deferrer later_;
+  std::shared_ptr<SpentCells> spent_ = std::make_shared<SpentCells>();
   std::mutex mutex_;
   std::array<std::weak_ptr<Volume>, kVolumes> cached_;
   std::array<std::weak_ptr<Volume>, kVolumes> uncached_;
@@ -119,13 +163,11 @@ class LocalDisk final : public Disk {
 class LocalFile final : public Disk::File {
  public:
   explicit LocalFile(LocalDisk& disk) : disk_(disk), volume_(disk.LeastUsedVolume(false)) {}
-  ~LocalFile() override {
-    for (const off_t cell : cells_) volume_->FreeCell(cell);
-  }
+  ~LocalFile() override { disk_.Free(std::move(volume_), std::move(cells_)); }
 
   void Append(std::string_view bytes) override {
     while (!bytes.empty()) {
-      if (size_ == cells_.size() * kCellBytes) cells_.push_back(volume_->TakeCell());
+      if (size_ == cells_.size() * kCellBytes) cells_.push_back(disk_.TakeCellOf(*volume_));
       const size_t written = volume_->Write(PlaceOf(size_), bytes.substr(0, InOneCell(size_, bytes.size())));
       bytes.remove_prefix(written);
       size_ += written;
@@ -174,8 +216,8 @@ std::unique_ptr<Disk::File> LocalDisk::Create() { return std::make_unique<LocalF
 
 }  // namespace
 
-std::unique_ptr<Disk> OpenDisk(std::filesystem::path folder) {
-  return std::make_unique<LocalDisk>(std::move(folder));
+std::unique_ptr<Disk> OpenDisk(std::filesystem::path folder, Deferrer later) {
+  return std::make_unique<LocalDisk>(std::move(folder), std::move(later));
 }
 
 std::optional<FolderRoom> RoomIn(const std::filesystem::path& folder) {

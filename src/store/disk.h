@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -35,7 +36,10 @@ class Disk {
   virtual std::unique_ptr<File> Create() = 0;
 };
 
-std::unique_ptr<Disk> OpenDisk(std::filesystem::path folder);
+// Giving back a file's room takes long, so `later` may have it done on another thread.
+using Deferrer = std::function<void(std::function<void()>)>;
+std::unique_ptr<Disk> OpenDisk(
+    std::filesystem::path folder, Deferrer later = [](const auto& task) { task(); });
 
 struct FolderRoom {
   uint64_t free_bytes = 0;

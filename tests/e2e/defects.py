@@ -130,6 +130,10 @@ def slow_scratch(cluster, node, folder, seconds):
     restart_with(cluster, node, env=env)
 
 
+def watching_holes(marks):
+    return _preloading("watched_holes.cc", f"{marks}/holes.so", f'-DMARKS="{marks}"')
+
+
 def leaving_share(folder):
     """An environment, to which the settings of `leaving_share.cc` must be added."""
     return _preloading("leaving_share.cc", f"{folder}/leaving.so")

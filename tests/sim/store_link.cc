@@ -29,15 +29,18 @@ void StoreLink::WithinDeadline(std::string_view verb, const std::string& url,
                                const std::function<void()>& step, const std::function<void()>& late) {
   const double began = world_.timeline.now();
   const std::string mount = url.substr(0, url.find('/', 1));
-  const auto learn = [this, began, mount, late] {
+  const double least = kStoreDeadlineSeconds * (silent_mounts_.contains(mount) ? kSilentMountShare : 1);
+  const double deadline = patience_.Seconds(least, began);
+  const auto learn = [this, began, deadline, mount, late] {
     silent_mounts_.erase(mount);
-    patience_.NoteAnswerAfter(world_.timeline.now() - began, world_.timeline.now());
+    patience_.NoteLateAnswer(world_.timeline.now() - began, deadline, world_.timeline.now());
     ++times_overloaded_;
     late();
   };
-  const double least = kStoreDeadlineSeconds * (silent_mounts_.contains(mount) ? kSilentMountShare : 1);
-  if (process_.EndsWithin(patience_.Seconds(least, began), step, learn))
+  if (process_.EndsWithin(deadline, step, learn)) {
+    patience_.NoteTimelyAnswer();
     return void(silent_mounts_.erase(mount));
+  }
   silent_mounts_.insert(mount);
   world_.timeline.Trace("{} gives up {} {}", machine_.address, verb, url);
   unanswered_ = {url, world_.timeline.now()};

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "base/patience.h"
 #include "store/store.h"
 #include "store/temporary_folder.h"
 
@@ -48,6 +49,31 @@ TEST_F(DeadlineTest, AStoreThatIsAlwaysLateIsWaitedForInTheEnd) {
   };
   int tries = 1;
   while (!answers()) ASSERT_LT(++tries, 16);
+}
+
+TEST_F(DeadlineTest, AnOutageThatHasEndedCountsOnlyAsOneDeadline) {
+  constexpr double kDeadline = 0.05;
+  SetDeadlines(Deadlines::kOnAll, kDeadline);
+  EXPECT_THROW(WithDeadline("s3://away/file", [woken = woken] { woken.wait(); }), Error);
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  wake.set_value();
+  while (deadline::LongestSilence() < 1) std::this_thread::yield();
+  // A busy machine may make this call slow, and then it counts too.
+  const double began = deadline::Now();
+  WithDeadline("s3://away/file", [] {}, /*least_seconds=*/600);
+  EXPECT_LE(deadline::LongestSilence(), std::max(1.1 * kDeadline, deadline::Now() - began));
+}
+
+TEST(Patience, GrowsForOneKindOfSlowCallAmongQuickOnes) {
+  constexpr double kSlowSeconds = 100;
+  Patience patience(kStorePatienceHalfLifeSeconds);
+  double now = 0;
+  for (int round = 0; round < 3; ++round) {
+    const double waited = patience.Seconds(kStoreDeadlineSeconds, now);
+    patience.NoteLateAnswer(kSlowSeconds, waited, now += kSlowSeconds);
+    patience.NoteTimelyAnswer();
+  }
+  EXPECT_GT(patience.Seconds(kStoreDeadlineSeconds, now), kSlowSeconds);
 }
 
 TEST_F(DeadlineTest, ABucketThatSwallowsCallsTakesFewThreadsAndHoldsUpNoOther) {

@@ -164,6 +164,19 @@ TEST(Scratch, NoticesAnyFlippedBit) {
   }
 }
 
+TEST(Scratch, RoomThatWaitsToBeGivenBackDoesNotPileUp) {
+  const TemporaryFolder folder;
+  Scratch scratch(OpenDisk(folder.path(), /*later=*/[](const auto&) {}), 8 * kMiB);
+  for (int round = 0; round < 10; ++round) {
+    ScratchFile file(scratch);
+    file.Append(std::string(8 * kMiB, 'a'));
+    file.Finish();
+  }
+  uint64_t taken = 0;
+  for (const struct stat& file : OpenIn(folder.path())) taken += file.st_blocks * 512;
+  EXPECT_LE(taken, 9 * kMiB);
+}
+
 TEST(Scratch, AFolderThatIsGoneIsNamed) {
   Scratch scratch(OpenDisk("/no/such/folder"), kMiB);
   EXPECT_FALSE(RoomIn("/no/such/folder"));

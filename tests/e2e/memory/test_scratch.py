@@ -162,3 +162,16 @@ def test_a_killed_job_leaves_nothing(nearjoin, tmp_path, scratch, endless_tables
     process.wait()
     # A new file has a name for an instant, before anything is written to it.
     assert [file for file in scratch.iterdir() if file.stat().st_size > 0] == []
+
+
+def test_the_thread_that_sends_heartbeats_frees_no_scratch(
+    nearjoin, start_cluster, small_tables, tmp_path, scratch
+):
+    cluster = start_cluster(1, "--threads", 1, "--scratch", scratch, env=defects.watching_holes(tmp_path))
+    nearjoin.run("join", *small_tables, *FORCED, "--out", tmp_path / "out", "--cluster", cluster.file)
+    wait_until(lambda: (tmp_path / "main").exists() or (tmp_path / "other").exists())
+    nearjoin.run(
+        "join", *small_tables, "--metric", "l2", "--out", tmp_path / "out", "--cluster", cluster.file
+    )
+    wait_until(lambda: not defects.scratch_files(cluster.workers[0]["pid"], scratch))
+    assert not (tmp_path / "main").exists()
