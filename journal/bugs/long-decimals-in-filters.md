@@ -15,4 +15,4 @@ Short decimals are widened for the lookup.
 now has its answer, so the test of a refusal uses `1e76`. Of 450 random filters on random decimal and integer types, 419 agreed with
 Python's decimals and 31 were refused for their digits.
 
-**Cost.** The casts are as wide as before. A column of 76 whole digits can no longer be compared with a fraction, which `tests/known_issues/test_unusual_inputs.py` shows.
+**Cost.** The casts are as wide as before. A column of 76 whole digits could not be compared with a fraction, until [a later fix](decimals-that-no-type-holds.md).

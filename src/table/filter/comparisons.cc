@@ -11,6 +11,7 @@
 #include "base/arrow_status.h"
 #include "base/error.h"
 #include "table/file/file_errors.h"
+#include "table/filter/decimal_keys.h"
 #include "table/filter/times.h"
 
 namespace nearjoin::table {
@@ -119,6 +120,14 @@ TypePtr DecimalForBoth(const TypedOperand& left, const TypedOperand& right) {
   const auto [right_whole, right_scale] = DigitsOf(right);
   const int scale = std::max({left_scale, right_scale, 0});
   return std::max({left_whole, right_whole, 0}) + scale <= kMost ? arrow::decimal256(kMost, scale) : nullptr;
+}
+
+// Nothing for a float, or for what is no number.
+std::optional<compute::Expression> AsDecimalKey(const TypedOperand& side) {
+  if (!IsNumber(OwnType(side)) || arrow::is_floating(OwnType(side)->id())) return std::nullopt;
+  const TypePtr type = DecimalForBoth(side, side);
+  const auto decimal = type ? As(side, type) : std::nullopt;
+  return decimal ? std::optional(DecimalKey(*decimal)) : std::nullopt;
 }
 
 // The types in which the two could be compared, best first. A literal takes its column's type if it can, so
@@ -274,6 +283,8 @@ compute::Expression Compare(const TypedOperand& left, const std::string& compari
       return compute::call(comparison, {Cast(*first, arrow::float32()), Cast(*second, arrow::float32())});
     return compute::call(comparison, {*first, *second});
   }
+  if (const auto first = AsDecimalKey(left), second = AsDecimalKey(right); first && second)
+    return compute::call(comparison, {*first, *second});
   if (!left.column_type || !right.column_type || AreOnOneClock(*left.column_type, *right.column_type)) {
     const auto first = AsNanoseconds(left, *OwnType(right));
     const auto second = AsNanoseconds(right, *OwnType(left));
@@ -282,7 +293,7 @@ compute::Expression Compare(const TypedOperand& left, const std::string& compari
   throw Error(ErrorKind::kUsage,
               std::format("the filter compares {} with {}", Describe(left), Describe(right)),
               IsNumber(OwnType(left)) && IsNumber(OwnType(right))
-                  ? "two numbers can be compared only if one decimal of 76 digits holds every value of both"
+                  ? "a number may have at most 76 digits when it is written out"
               : left.column_type && right.column_type && !left.column_type->Equals(right.column_type)
                   ? "two columns can be compared if both are numbers or bytes, or of one "
                     "type, or times that both have a zone or both lack one"

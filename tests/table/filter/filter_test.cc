@@ -155,8 +155,10 @@ TEST_F(Filters, CompareTheLongestDecimalsExactly) {
   EXPECT_THAT(Passing("tiny > whole"), ElementsAre(0));
   EXPECT_THAT(Passing("tiny = whole OR tiny > 1e20"), ElementsAre(1));
   EXPECT_THAT(Passing("longest > whole AND longest <= large AND longest > 0"), ElementsAre(1));
-  for (const char* where : {"large > tiny", "longest > 1.5", "large > 1e-30"})
-    EXPECT_THAT(Refused(where), HasSubstr("76 digits")) << where;
+  EXPECT_THAT(Passing("large > tiny"), ElementsAre(0, 1));
+  EXPECT_THAT(Passing("longest > 1.5"), ElementsAre(2));
+  EXPECT_THAT(Passing("large > 1e-30"), ElementsAre(0, 1));
+  EXPECT_THAT(Refused("large > 1e-77"), HasSubstr("76 digits"));
 }
 
 TEST_F(Filters, LookUpTheShortestDecimals) {
@@ -283,7 +285,7 @@ TEST_F(Filters, TakeLongLists) {
   EXPECT_THAT(Passing(chain), ElementsAre(0));
 }
 
-TEST_F(Filters, NeverOpenAPartitionThatCannotMatch) {
+TEST_F(Filters, NeedNoPartitionThatCannotMatch) {
   store.Put("/t/dt=2027-01-01/0", "damaged");
   Put("dt=2027-01-02/0", {{"id", Ids("[1, 2]")}, {"vector", VectorsFor(2)}});
   store.Put("/t/dt=__HIVE_DEFAULT_PARTITION__/0", "damaged");
