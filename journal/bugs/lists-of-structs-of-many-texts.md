@@ -9,7 +9,7 @@ Under 250M its peak was 239 to 250 MiB in 12 runs, on 4 cores or 32. Under 400M 
 Each read then grew to the end of its room. A heap profile showed 166 MiB allocated, of the 178 that the plan gives out.
 
 **Fix.** Such fields are read one at a time, as those of a bare struct are. The job now commits, with 189 to 196 MiB under 250M in 18 runs, and 133 under 170M.
-A map's keys and values are still read together.
+[Maps followed](pages-that-do-not-fit.md).
 
 **Tests.** `test_a_list_of_structs_of_many_texts` in `tests/e2e/memory/test_large_pages.py`, which is the former expected failure and now checks the values too.
 A random search over nesting, nulls, pages and three writers compared every carried value of 617 joins with the earlier program's.

@@ -134,18 +134,59 @@ bool ColumnChunk::IsReadInParts(const PageHeader& header) const {
   return header.plain_bytes > kLargePageBytes && is_divisible && !header.crc;
 }
 
+bool ColumnChunk::HasRoomForBody() const {
+  if (body_) return true;
+  if (kept_ != nullptr) {
+    KeptPage& kept = (*kept_)[{leaf_, false}];
+    if (kept.body && kept.offset == page_.offset) return true;
+    kept.body = nullptr;
+  }
+  try {
+    // The wanted rows are copied out, with a length for each of the others.
+    const CountedBytes trial(uint64_t{header().stored_bytes} +
+                             (IsCompressed(header()) ? header().plain_bytes : 0) +
+                             header().values * sizeof(uint32_t) + kLargePageBytes);
+    return true;
+  } catch (const NoRoom&) {
+    return false;
+  }
+}
+
+bool ColumnChunk::MustBeReadInParts() {
+  lacks_room_ =
+      lacks_room_ ||
+      (header().plain_bytes > kLargePageBytes && header().encoding == parquet::Encoding::PLAIN &&
+       column_->physical_type() == parquet::Type::BYTE_ARRAY &&
+       (!IsCompressed(header()) || LargePage::Reads(codec_->compression_type())) && !HasRoomForBody());
+  if (lacks_room_) read_ahead_bytes_ = std::min(read_ahead_bytes_, kLargePageBytes);
+  return lacks_room_;
+}
+
+LargePage& ColumnChunk::InParts() {
+  if (large_page_) return *large_page_;
+  const auto fetch = [this](uint64_t at, uint64_t bytes) {
+    read_ahead_end_ = std::max(read_ahead_end_, page_.body_offset() + at + SpareBytes() / 4);
+    return Fetch(page_.body_offset() + at, bytes);
+  };
+  if (header().crc) {
+    uint32_t crc = 0;
+    for (uint64_t at = 0; at < header().stored_bytes; at += kLeastJumpBytes)
+      crc = Crc32(std::string_view(*fetch(at, std::min(kLeastJumpBytes, header().stored_bytes - at))), crc);
+    header().RequireCrc(crc);
+  }
+  const uint64_t levels = UncompressedLevelBytes();
+  return large_page_.emplace([=](uint64_t at, uint64_t bytes) { return fetch(levels + at, bytes); },
+                             header().stored_bytes - levels, body_bytes() - levels,
+                             IsCompressed(header()) ? codec_.get() : nullptr);
+}
+
 BufferPtr ColumnChunk::Part(uint64_t offset, uint64_t count) {
   Expect(offset + count <= body_bytes(), "a page is shorter than its header says");
-  if (!body_ && IsReadInParts(header())) {
-    if (!large_page_) {
-      large_page_.emplace(
-          [this](uint64_t at, uint64_t bytes) {
-            read_ahead_end_ = std::max(read_ahead_end_, page_.body_offset() + at + SpareBytes() / 4);
-            return Fetch(page_.body_offset() + at, bytes);
-          },
-          header().stored_bytes, body_bytes(), IsCompressed(header()) ? codec_.get() : nullptr);
-    }
-    if (BufferPtr part = large_page_->Part(offset, count)) return part;
+  if (!body_ && (IsReadInParts(header()) || MustBeReadInParts())) {
+    LargePage& page = InParts();
+    const uint64_t levels = UncompressedLevelBytes();
+    if (offset + count <= levels) return Fetch(page_.body_offset() + offset, count);
+    if (BufferPtr part = offset < levels ? nullptr : page.Part(offset - levels, count)) return part;
   }
   return arrow::SliceBuffer(Body(), offset, count);
 }
@@ -201,6 +242,7 @@ bool ColumnChunk::MoveTo(uint64_t offset) {
   body_ = nullptr;
   row_starts_.reset();
   large_page_.reset();
+  lacks_room_ = false;
   at_end_ = false;
   for (; offset < end_; offset = page_.end()) {
     page_ = PageAt(offset);

@@ -64,6 +64,8 @@ class ColumnChunk {
   const BufferPtr& Body();
   // Frees the body until it is asked for again.
   void Unload();
+  // Whether this is a page of plain text that the reading has no room for, and that Part can do without.
+  bool MustBeReadInParts();
   // Some of the body, for which not all of a large page is loaded.
   BufferPtr Part(uint64_t offset, uint64_t count);
 
@@ -102,6 +104,11 @@ class ColumnChunk {
 
   bool IsCompressed(const PageHeader& header) const { return codec_ && header.is_compressed; }
   bool IsReadInParts(const PageHeader& header) const;
+  bool HasRoomForBody() const;
+  LargePage& InParts();
+  uint64_t UncompressedLevelBytes() const {
+    return IsCompressed(header()) ? header().repetition_bytes + header().definition_bytes : 0;
+  }
   BufferPtr Fetch(uint64_t offset, uint64_t count);
   Page PageAt(uint64_t offset);
   BufferPtr Load(const Page& page);
@@ -138,6 +145,7 @@ class ColumnChunk {
   BufferPtr body_;
   std::optional<std::vector<LevelRun>> row_starts_;
   std::optional<LargePage> large_page_;
+  bool lacks_room_ = false;  // For this page.
 
   BufferPtr window_;  // The bytes last read.
   uint64_t window_offset_ = 0;

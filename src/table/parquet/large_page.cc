@@ -34,8 +34,14 @@ Tag ParseTag(ByteCursor in) {
 
 }  // namespace
 
-LargePage::LargePage(Fetch fetch, uint64_t stored_bytes, uint64_t plain_bytes, arrow::util::Codec* snappy)
-    : fetch_(std::move(fetch)), stored_bytes_(stored_bytes), plain_bytes_(plain_bytes), snappy_(snappy) {}
+bool LargePage::Reads(arrow::Compression::type codec) {
+  using arrow::Compression;
+  return codec == Compression::SNAPPY || codec == Compression::ZSTD || codec == Compression::GZIP ||
+         codec == Compression::BROTLI;
+}
+
+LargePage::LargePage(Fetch fetch, uint64_t stored_bytes, uint64_t plain_bytes, arrow::util::Codec* codec)
+    : fetch_(std::move(fetch)), stored_bytes_(stored_bytes), plain_bytes_(plain_bytes), codec_(codec) {}
 
 bool LargePage::StepTo(uint64_t plain) {
   if (plain < plain_at_ || stored_at_ == 0) {
@@ -59,11 +65,39 @@ bool LargePage::StepTo(uint64_t plain) {
   return plain_at_ == plain && stored_at_ <= stored_bytes_;
 }
 
+void LargePage::DecompressNext(std::span<uint8_t> out) {
+  plain_at_ += out.size();
+  while (!out.empty()) {
+    const BufferPtr in = fetch_(stored_at_, std::min(kBlockBytes, stored_bytes_ - stored_at_));
+    const auto done = Expect(stream_->Decompress(in->size(), in->data(), std::ssize(out), out.data()));
+    Expect(done.bytes_read + done.bytes_written > 0, "a page decompresses to the wrong size");
+    stored_at_ += done.bytes_read;
+    out = out.subspan(done.bytes_written);
+    if (stream_->IsFinished()) Expect(stream_->Reset());  // Another frame may follow.
+  }
+}
+
+BufferPtr LargePage::PartOfStream(uint64_t offset, uint64_t count) {
+  if (!last_ || offset < last_begin_) {
+    stream_ = Expect(codec_->MakeDecompressor());
+    stored_at_ = plain_at_ = 0;
+  }
+  const BufferPtr plain = Expect(arrow::AllocateBuffer(std::max(count, kBlockBytes), CountedPool()));
+  const auto room = plain->mutable_span_as<uint8_t>();
+  while (plain_at_ < offset) DecompressNext(room.first(std::min(room.size(), offset - plain_at_)));
+  const uint64_t known = plain_at_ - offset;
+  if (known > 0) std::copy_n(last_->data() + (offset - last_begin_), known, room.data());
+  DecompressNext(room.subspan(known, count - known));
+  last_begin_ = offset;
+  return last_ = arrow::SliceBuffer(plain, 0, count);
+}
+
 BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
-  if (snappy_ == nullptr) return offset + count <= stored_bytes_ ? fetch_(offset, count) : nullptr;
+  if (codec_ == nullptr) return offset + count <= stored_bytes_ ? fetch_(offset, count) : nullptr;
   if (last_ && offset >= last_begin_ && offset + count <= last_begin_ + last_->size()) {
     return arrow::SliceBuffer(last_, offset - last_begin_, count);
   }
+  if (codec_->compression_type() != arrow::Compression::SNAPPY) return PartOfStream(offset, count);
   const uint64_t begin = offset / kBlockBytes * kBlockBytes;
   const uint64_t end = std::min(RoundUp(offset + count, kBlockBytes), plain_bytes_);
   if (!StepTo(begin)) return nullptr;
@@ -79,7 +113,7 @@ BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
   const BufferPtr stream =
       Expect(arrow::ConcatenateBuffers({arrow::Buffer::FromString(Varint(end - begin)), tags}));
   const BufferPtr plain = Expect(arrow::AllocateBuffer(end - begin, CountedPool()));
-  const auto done = snappy_->Decompress(stream->size(), stream->data(), plain->size(), plain->mutable_data());
+  const auto done = codec_->Decompress(stream->size(), stream->data(), plain->size(), plain->mutable_data());
   if (!done.ok()) return nullptr;
   last_ = plain;
   last_begin_ = begin;

@@ -15,17 +15,22 @@ namespace {
 
 using DataPtr = std::shared_ptr<arrow::ArrayData>;
 
-// A struct or list on the way from the column down to a field.
+// A struct, list or map on the way from the column down to a field.
 struct Enclosing {
-  bool is_list;
+  TypePtr type;
   std::string field_name;
   DataPtr read;  // With only that field. Any of them tells the nulls, and a list's offsets.
+
+  // A map that lacks its keys or values is a list.
+  TypePtr Around(const TypePtr& field) const {
+    if (type->id() == arrow::Type::STRUCT) return arrow::struct_({arrow::field(field_name, field)});
+    return type->id() == arrow::Type::MAP ? arrow::list(field) : WithChildren(type, {field});
+  }
 };
 
 DataPtr ReadWhole(const parquet::arrow::SchemaField& field, TypePtr type, const LeafReader& read,
                   std::vector<Enclosing>& path) {
-  for (const Enclosing& outer : path | std::views::reverse)
-    type = outer.is_list ? arrow::large_list(type) : arrow::struct_({arrow::field(outer.field_name, type)});
+  for (const Enclosing& outer : path | std::views::reverse) type = outer.Around(type);
   const std::vector<int> leaves = LeavesOf(field);
   Expect(!leaves.empty(), "a field has no values");
   arrow::ArrayVector pieces = read(leaves);
@@ -40,13 +45,16 @@ DataPtr ReadEach(const parquet::arrow::SchemaField& field, const TypePtr& type, 
                  std::vector<Enclosing>& path) {
   if (!IsReadByFields(field)) return ReadWhole(field, type, read, path);
   arrow::ArrayDataVector children;
-  path.push_back({.is_list = type->id() == arrow::Type::LARGE_LIST});
+  path.push_back({.type = type});
   for (int place = 0; place < type->num_fields(); ++place) {
-    path.back().field_name = type->field(place)->name();
+    path.back().field_name = field.children.at(place).field->name();
     children.push_back(ReadEach(field.children.at(place), type->field(place)->type(), read, path));
     Expect(children.back()->length == children.front()->length,
            "the fields of a list disagree on its length");
   }
+  if (type->id() == arrow::Type::MAP)
+    Expect(children[0]->GetNullCount() == 0 && children[0]->child_data[0]->GetNullCount() == 0,
+           "a map has a null key");
   DataPtr whole = path.back().read->Copy();
   path.pop_back();
   whole->type = type;
@@ -58,8 +66,7 @@ DataPtr ReadEach(const parquet::arrow::SchemaField& field, const TypePtr& type, 
 
 bool IsReadByFields(const parquet::arrow::SchemaField& column) {
   const arrow::Type::type kind = column.field->type()->id();
-  if (kind == arrow::Type::LIST || kind == arrow::Type::LARGE_LIST)
-    return IsReadByFields(column.children.at(0));
+  if (arrow::is_list_like(kind)) return IsReadByFields(column.children.at(0));
   return kind == arrow::Type::STRUCT && LeavesOf(column).size() > 1;
 }
 

@@ -1,4 +1,4 @@
-// Reads a struct one field at a time, also inside lists. Read together, each would hold a page and a
+// Reads a struct one field at a time, also inside lists and maps. Read together, each would hold a page and a
 // dictionary.
 #pragma once
 

@@ -11,7 +11,7 @@ namespace nearjoin::table {
 inline constexpr uint64_t kLargeTextPageBytes = 2 * kMiB;
 
 // The body of the chunk's page, for reading the chunk's rows [first, end). If those are a small part of a
-// large page of plain text, it is a copy in which the other rows' values are empty, and the page is freed.
+// large page of plain text, or the page does not fit, it is a copy in which the other rows' values are empty.
 // It lasts until the chunk moves on.
 BufferPtr BodyForRows(ColumnChunk& chunk, uint64_t first, uint64_t end);
 
