@@ -10,6 +10,6 @@ The recall counted only the lists that a query probes, though one that runs shor
 **Fix.** The finding has the recall. Where queries may run short, it also has a hash of the true scores of each held-out query whose lists lack a match. Blocks report those that got these scores all the same.
 The sample alone cannot tell, since it knows only each query's best k allowed rows. `base_rows` leaves out skipped rows.
 
-**Tests.** `TakeoverTest.TheRecallOutlastsItsUnsavedReceipt`, `test_the_recall_counts_queries_that_run_short_and_meet_every_row` and `tests/e2e/inputs/test_skipped_counts.py`.
+**Tests.** `TakeoverTest.TheRecallOutlastsItsUnsavedReceipt`, `TakeoverTest.TheMethodOutlastsItsUnsavedReceipt`, `test_the_recall_counts_queries_that_run_short_and_meet_every_row` and `tests/e2e/inputs/test_skipped_counts.py`.
 
 **Cost.** New fields in receipts. In such a join, a hash and a binary search for each query.

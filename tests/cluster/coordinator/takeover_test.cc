@@ -160,6 +160,20 @@ TEST_F(TakeoverTest, TheRecallOutlastsItsUnsavedReceipt) {
   EXPECT_EQ(Watch(job).report().recall().lists(), 4);
 }
 
+TEST_F(TakeoverTest, TheMethodOutlastsItsUnsavedReceipt) {
+  PrepareLong(job);
+  job.spec.set_approx(true);
+  job.spec.set_lists(4);
+  job.spec.set_recall(0.999);
+  world.at("first").defects.down = JobFile(kStateUrl, job.id, "progress");
+  Detach(job);
+  ASSERT_TRUE(ledger.ReadPlan(job.id)->has_approx());
+  RunUntil([&] { return CountParts(job) >= kWorkers * 2; });
+  TakeOver();
+  RunUntil([&] { return ledger.ReadEnding(job.id).has_value(); });
+  EXPECT_EQ(Watch(job).report().method(), "exact");
+}
+
 TEST_F(TakeoverTest, AJobThatIsCancelledWhileTheQueueIsReadStaysCancelled) {
   Queue(job);
   Queue(later);

@@ -1,0 +1,45 @@
+// The cost of workers that live for seconds, in the simulator's time.
+#include <cmath>
+
+#include "cluster/coordinator/small_cluster.h"
+
+namespace nearjoin::sim {
+namespace {
+
+class ShortLivesTest : public CoordinatorTest {
+ protected:
+  double SecondsOfApprox(Job& each, bool replaces_workers, double most_seconds) {
+    Table rows{.url = "/in/" + each.id, .files = {{}}};
+    for (int row = 0; row < 400; ++row)
+      rows.files[0].push_back({.id = row, .vector = {std::cos(row), std::sin(row)}});
+    rows.Write(world.store);
+    each.spec.set_approx(true);
+    each.spec.set_lists(16);
+    each.spec.set_nprobe(6);
+    each.spec.mutable_tuning()->set_block_rows(4);
+    each.spec.mutable_tuning()->set_stripes(kWorkers);
+    world.weather.compute_seconds = 0.45;
+    const double start = world.timeline.now();
+    Submit(each, "/out/" + each.id, rows.url);
+    const auto has_committed = [&] { return auditor.Published(each.id).has_value(); };
+    for (int turn = 0;
+         turn < 2 * most_seconds && !world.timeline.RunUntil(world.timeline.now() + 0.5, has_committed);
+         ++turn) {
+      if (!replaces_workers) continue;
+      const Address oldest = std::format("w{}", turn % kWorkers);
+      world.Crash(oldest);
+      world.Start(oldest);
+    }
+    return world.timeline.now() - start;
+  }
+};
+
+// Expected to fail: see the README. A fix makes this test fail until it asks for less time.
+TEST_F(ShortLivesTest, KnownIssueWorkersThatLiveFourSecondsSlowAnApproximateJoin) {
+  const double undisturbed = SecondsOfApprox(job, /*replaces_workers=*/false, 600);
+  ASSERT_TRUE(auditor.Published(job.id));
+  EXPECT_GT(SecondsOfApprox(later, /*replaces_workers=*/true, 2 * undisturbed), 1.5 * undisturbed);
+}
+
+}  // namespace
+}  // namespace nearjoin::sim
