@@ -10,10 +10,7 @@ Independent tests and the simulator gave these. None has been shown twice on the
 **Inputs and results**
 
 - An `--approx --index` job with a narrower filter that was queued across an upgrade may train another number of lists than a fresh one.
-- The vector column is not found by its type if the first file has only nulls in it.
-- A column of only nulls that is named as its folder, or a folder column of only nulls beside text, is refused.
-- `verify` in steps refuses position ids with 40 query files.
 
 **Memory**
 
-- Stripes are kept while the next job opens its files. A hung mount leaks threads, and what they hold.
+- A hung mount leaks threads, and what they hold.

@@ -12,5 +12,4 @@
 
 **Cost.** A file with such a folder has one more value read while planning.
 
-**Remainder.** If the first file lacks the column, the folders alone rule files out, as in Hive and Spark. To see the column in a later file, the
-job would have to open every file of the partitions that it leaves out, which may be damaged or still be written.
+**Remainder.** [The first file may lack the column](namesake-in-a-later-file.md).

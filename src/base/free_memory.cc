@@ -48,6 +48,8 @@ void SetProcessMemory(uint64_t bytes, uint32_t threads) {
   fillable_bytes = ResidentBytes() == 0 ? 0 : bytes - std::min(bytes, margin);
 }
 
+uint64_t ProcessMemory() { return process_bytes; }
+
 // It is asked all the time, and opening the file costs far more than reading it.
 uint64_t ResidentBytes() {
   static const int file = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);

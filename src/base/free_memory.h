@@ -9,6 +9,8 @@ namespace nearjoin {
 
 // Call it before any other thread starts.
 void SetProcessMemory(uint64_t bytes, uint32_t threads);
+// Zero if it was not set.
+uint64_t ProcessMemory();
 
 // Zero if the system does not tell.
 uint64_t ResidentBytes();

@@ -84,6 +84,7 @@ void State::Apply(const std::string& kind, Json fields) {
       fields.erase("stats_parsed");
     }
     if (detail == Detail::kFiles) fields.erase("stats");
+    if (room != nullptr) room->Add(key.first);
     tombstones.erase(key);
     files[key] = std::move(fields);
   } else if (kind == "remove" && detail != Detail::kMetadata) {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/listing_room.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
@@ -34,7 +35,8 @@ struct State {
   std::map<std::string, std::string> Properties() const;
 
   Detail detail = Detail::kEverything;
-  std::string url;  // Of the table.
+  std::string url;              // Of the table.
+  ListingRoom* room = nullptr;  // If set, it counts the files.
   int64_t version = -1;
   Json protocol;
   Json metadata;

@@ -55,8 +55,10 @@ Table DescribeTable(const std::string& url, const State& state) {
     }
   }
   table.files.reserve(state.files.size());
-  for (const auto& [key, add] : state.files)
+  for (const auto& [key, add] : state.files) {
     table.files.push_back(DescribeFile(url, add, table, stored_names));
+    if (state.room != nullptr) state.room->Add(table.files.back().url);
+  }
   std::ranges::sort(table.files, {}, &File::url);
   if (const auto twice = std::ranges::adjacent_find(table.files, {}, &File::url);
       twice != table.files.end()) {
@@ -67,9 +69,10 @@ Table DescribeTable(const std::string& url, const State& state) {
 
 }  // namespace
 
-std::optional<Table> ReadTable(Store& store, const std::string& url, std::optional<int64_t> version) {
+std::optional<Table> ReadTable(Store& store, const std::string& url, std::optional<int64_t> version,
+                               ListingRoom* room) {
   return Parsing(url, [&] {
-    auto state = Replay(store, url, Detail::kFiles, version);
+    auto state = Replay(store, url, Detail::kFiles, version, nullptr, room);
     if (state) TakeFilesOfStrays(store, *state);
     return state ? std::optional(DescribeTable(url, *state)) : std::nullopt;
   });

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/listing_room.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
@@ -39,7 +40,8 @@ struct Table {
 
 // The latest version or the named one; empty if `url` has no Delta log.
 // Throws kInput for a missing version, or a reader feature that is not implemented, by name.
-std::optional<Table> ReadTable(Store& store, const std::string& url, std::optional<int64_t> version = {});
+std::optional<Table> ReadTable(Store& store, const std::string& url, std::optional<int64_t> version = {},
+                               ListingRoom* room = nullptr);
 
 // The ascending row numbers that a File::deletion_vector removes.
 std::vector<uint64_t> ReadDeletedRows(Store& store, const std::string& table_url,

@@ -135,7 +135,8 @@ Error MissingVersionError(const std::string& url, int64_t version, const LogFile
 }
 
 std::optional<State> ReplayLog(Store& store, const std::string& url, Detail detail,
-                               std::optional<int64_t> version, Pool* pool, bool doubts_checkpoint) {
+                               std::optional<int64_t> version, Pool* pool, bool doubts_checkpoint,
+                               ListingRoom* room = nullptr) {
   const std::string log = std::format("{}/{}", url, kLogFolder);
   const LogFiles listing(store.ListNames(log));
   if (listing.latest() < 0) return std::nullopt;
@@ -144,7 +145,7 @@ std::optional<State> ReplayLog(Store& store, const std::string& url, Detail deta
   const int64_t target = version.value_or(listing.latest());
   if (target < 0 || target > listing.latest()) throw MissingVersionError(url, target, listing);
 
-  State state{.detail = detail, .url = url};
+  State state{.detail = detail, .url = url, .room = room};
   if (auto checkpoint = listing.checkpoints.upper_bound(target); checkpoint != listing.checkpoints.begin()) {
     --checkpoint;
     LoadCheckpoint(store, log, checkpoint->second, state);
@@ -230,13 +231,13 @@ void Advance(State& state, std::string_view entry) {
 }
 
 std::optional<State> ReplayWhatIsThere(Store& store, const std::string& url, Detail detail,
-                                       std::optional<int64_t> version, Pool* pool) {
-  return ReplayLog(store, url, detail, version, pool, /*doubts_checkpoint=*/true);
+                                       std::optional<int64_t> version, Pool* pool, ListingRoom* room) {
+  return ReplayLog(store, url, detail, version, pool, /*doubts_checkpoint=*/true, room);
 }
 
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
-                            std::optional<int64_t> version, Pool* pool) {
-  auto state = ReplayWhatIsThere(store, url, detail, version, pool);
+                            std::optional<int64_t> version, Pool* pool, ListingRoom* room) {
+  auto state = ReplayWhatIsThere(store, url, detail, version, pool, room);
   if (state && !version && NeedsItsFiles(*state) && MayBeOnlyLateWrites(store, *state)) {
     RequireSomeFiles(store, detail == Detail::kMetadata
                                 ? ReplayWhatIsThere(store, url, Detail::kFiles, {}, pool).value_or(State())

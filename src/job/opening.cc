@@ -30,7 +30,8 @@ constexpr uint64_t kUsualFilesPerTask = 32;
 // Each task unpacks the whole listing, so tasks grow rather than pass this number, unless the fleet needs
 // more.
 constexpr uint64_t kMostTasks = 96;
-constexpr uint64_t kBytesPerListedFile = 800;  // In each task's memory.
+constexpr uint64_t kBytesPerListedFile = 800;  // In each task's memory, unless the names are long.
+constexpr uint64_t kListingsPerTask = 5;
 // A task mostly waits for the store.
 constexpr uint32_t kSpareTasksPerWorker = 3;
 constexpr double kSecondsPerFile = 0.05;
@@ -205,7 +206,8 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   if (plan.has_index()) plan.mutable_index()->Clear();
   Layout& layout = *plan.mutable_layout();
   layout.set_fewest_workers(1);
-  const uint64_t task_bytes = kBytesPerListedFile * std::max<size_t>(FilesIn(inputs), 1);
+  const uint64_t task_bytes = std::max(kBytesPerListedFile * std::max<size_t>(FilesIn(inputs), 1),
+                                       kListingsPerTask * plan.opening().plain_bytes());
   layout.set_reads_per_worker(std::clamp<uint64_t>(plan.fleet().memory_bytes() / 2 / task_bytes, 1,
                                                    plan.fleet().threads() + kSpareTasksPerWorker));
   layout.set_reads_per_fleet(FirstReadsOf(plan.fleet(), layout));
@@ -257,6 +259,13 @@ std::optional<double> GuessedWork(const Plan& plan) {
   double work = opening.guessed_work();
   for (const Step& step : plan.steps()) work += step.tasks() * step.task_seconds() / step.tasks_per_worker();
   return work;
+}
+
+uint64_t MostBytesToOpen(const Plan& plan) {
+  constexpr uint64_t kFewestStoredBytesPerFile = 64;
+  constexpr uint32_t kTasksAsLargeAsPlanning = 3;
+  return plan.opening().plain_bytes() / kFewestStoredBytesPerFile * kBytesPerListedFile *
+         std::max(plan.layout().reads_per_worker(), kTasksAsLargeAsPlanning);
 }
 
 Inputs AcceptedInputs(const Plan& plan) { return InputsOf(plan, OpeningOf(plan)); }

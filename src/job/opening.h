@@ -22,6 +22,9 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines);
 // them.
 std::optional<double> GuessedWork(const Plan& plan);
 
+// The memory that its tasks may take on one worker, estimated from above without unpacking it.
+uint64_t MostBytesToOpen(const Plan& plan);
+
 // The listings that such a plan was accepted with.
 Inputs AcceptedInputs(const Plan& plan);
 // Empty for any other plan, or if it names no index.

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/listing_room.h"
 #include "store/deadline.h"
 #include "store/hidden_names.h"
 #include "store/posix_files.h"
@@ -109,10 +110,12 @@ std::map<std::string, bool> Entries(const ServedRoots& served, const std::string
   std::map<std::string, bool> entries;
   std::error_code error;
   std::error_code vanished;
+  ListingRoom room;
   for (fs::directory_iterator it(served.serves_all() ? fs::path(folder) : opened.handle(), error), end;
        !error && it != end; it.increment(error)) {
     deadline::NoteProgress();
     const std::string name = it->path().filename();
+    room.Add(name);
     if (!name.starts_with(kTemporaryPrefix)) entries[name] = it->is_symlink(vanished);
   }
   if (error && !IsMissing(error.value())) Fail("list", folder, error.value());
@@ -133,7 +136,10 @@ class Walk {
       if (!is_link || hidden) return;
       posix::FailToFollow(path);  // To skip it would silently drop rows.
     }
-    if (S_ISREG(status->st_mode) && !ancestors_.empty()) objects.push_back(Describe(path, *status));
+    if (S_ISREG(status->st_mode) && !ancestors_.empty()) {
+      room_.Add(path);
+      objects.push_back(Describe(path, *status));
+    }
     if (!S_ISDIR(status->st_mode)) return;
     const fs::path real = is_link || ancestors_.empty() ? fs::path(FollowLinks(path))
                                                         : ancestors_.back()->real / fs::path(path).filename();
@@ -166,6 +172,7 @@ class Walk {
 
   const ServedRoots& served_;
   std::vector<const Folder*> ancestors_;
+  ListingRoom room_;
 };
 
 // A path may lead through folders that we cannot open, or on a file system with nothing to sync.

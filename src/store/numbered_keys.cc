@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/listing_room.h"
+
 namespace nearjoin {
 namespace {
 
@@ -39,6 +41,7 @@ std::optional<std::vector<ObjectInfo>> ListNumberedKeys(const std::vector<Object
 
   std::vector<ObjectInfo> objects;
   std::vector<KeyQuery> next;
+  ListingRoom room;
   AddDecade(first_page.back().url, place, next);
   while (!next.empty()) {
     const std::vector<KeyQuery> queries = std::exchange(next, {});
@@ -48,6 +51,7 @@ std::optional<std::vector<ObjectInfo>> ListNumberedKeys(const std::vector<Object
     for (size_t i = 0; i < queries.size(); ++i) {
       const KeyQuery& query = queries[i];
       const KeyPage& page = (*pages)[i];
+      for (const ObjectInfo& object : page.objects) room.Add(object.url);
       std::ranges::copy(page.objects, std::back_inserter(objects));
       if (page.token.empty()) continue;
       if (!query.wants_one) {

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "base/arithmetic.h"
+#include "base/listing_room.h"
 #include "base/pool.h"
 #include "store/numbered_keys.h"
 #include "store/s3_calls.h"
@@ -79,13 +80,22 @@ KeyPage PageIn(const model::ListObjectsV2Result& result, const std::string& fold
 class S3Store final : public Store {
  public:
   std::vector<ObjectInfo> List(const std::string& folder) override {
+    ListingRoom room;
     auto [objects, token] = PageOf(folder, {});
     if (!token.empty()) {
-      const auto take = [&](Page& page) { std::ranges::move(page, std::back_inserter(objects)); };
+      const auto take = [&](Page& page) {
+        for (ObjectInfo& object : page) {
+          room.Add(object.url);
+          objects.push_back(std::move(object));
+        }
+      };
       auto rest = ListNumberedKeys(objects, std::bind_front(&S3Store::TryPages, this, folder));
       rest ? take(*rest) : ListPages(folder, /*shallow=*/false, take, token);
     }
-    for (ObjectInfo& object : objects) object.url = std::format("{}/{}", folder, object.url);
+    for (ObjectInfo& object : objects) {
+      room.Add(folder);
+      object.url = std::format("{}/{}", folder, object.url);
+    }
     std::erase_if(objects, [](const ObjectInfo& object) { return object.url.ends_with('/'); });
     std::ranges::sort(objects, {}, &ObjectInfo::url);
     objects.erase(std::ranges::unique(objects, {}, &ObjectInfo::url).begin(), objects.end());

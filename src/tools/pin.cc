@@ -12,6 +12,7 @@
 #include "store/rereading_store.h"
 #include "table/listing/stored_listing.h"
 #include "table/opening/joined_tables.h"
+#include "table/opening/table_columns.h"
 #include "tools/recorded_inputs.h"
 #include "tools/result_reader.h"
 #include "tools/table_scan.h"
@@ -46,6 +47,15 @@ Snapshot OpenShare(Store& store, const PinnedInput& input, Share share, const st
     *snapshot.mutable_untyped_columns() = input.settled().untyped_columns();
   }
   return snapshot;
+}
+
+bool HasIds(Store& store, const PinnedInput& input, const std::string& side) {
+  table::ListedTable table = ListedShare(input, {});
+  bool has_ids = false;
+  NamingSide(table.spec, side, [&] {
+    has_ids = table::ChooseColumns(store, table.spec, table.listing, table.wants_vectors).has_ids;
+  });
+  return has_ids;
 }
 
 void SettleOnWholeTables(Store& store, const JobSpec& job, Pinned& pinned, Pool& pool) {
@@ -121,6 +131,10 @@ Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t part
 
   // For parts it is drawn from a few files spread over the table, or from more if those have too few queries.
   uint32_t stride = parts == 1 ? 1 : pinned.queries().listing().files_size() / kSampledFiles;
+  if (stride > 1 && !HasIds(store, pinned.queries(), "query")) {
+    if (!HasIds(store, pinned.base(), "base")) table::RefuseSharesOfPositions(job.base());
+    stride = 1;  // Positions count through all files.
+  }
   do {
     stride = std::max(stride, 1U);
     *pinned.mutable_sampled_table() =

@@ -5,6 +5,7 @@
 #include <format>
 #include <utility>
 
+#include "base/listing_room.h"
 #include "base/reading_room.h"
 #include "index/freshness.h"
 #include "join/exclusions.h"
@@ -86,6 +87,12 @@ std::optional<uint64_t> CountedMatches(const Input& input) {
   return matches;
 }
 
+void RequireRoomForLists(const Inputs& inputs) {
+  const uint64_t needed = BytesToPlan(inputs);
+  const uint64_t room = ReadingRoom::ForPlanning().most_bytes();
+  if (needed > room) RefuseLists(needed, room, /*may_need_more=*/false);
+}
+
 }  // namespace
 
 std::vector<Input> InputsOf(const JobSpec& spec) {
@@ -130,19 +137,14 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
 void FindEarlierIndex(Inputs& inputs, const Plan& plan, Store& store, Pool& store_pool) {
   if (plan.spec().kind() != JobSpec::INDEX || plan.pinned_version() < 0) return;
   inputs.index = FindIndex(store, plan.spec().out(), plan.pinned_version());
-  if (Input& base = inputs.tables.front(); inputs.index && !base.surveyed && !plan.spec().compact())
+  if (Input& base = inputs.tables.front(); inputs.index && !base.surveyed && !plan.spec().compact()) {
+    RequireRoomForLists(inputs);
     table::RecallFacts(store, inputs.index->manifest.base(), base.table, store_pool);
+  }
 }
 
 void OpenInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
-  if (const uint64_t needed = BytesToPlan(inputs), room = ReadingRoom::ForPlanning().most_bytes();
-      needed > room) {
-    throw Error(
-        ErrorKind::kUsage,
-        std::format("the job does not fit: it needs {} MiB for its lists of files, and has {} MiB for that",
-                    DivideUp(needed, kMiB), room / kMiB),
-        "raise --memory, or compact the tables into fewer files");
-  }
+  RequireRoomForLists(inputs);
   OpenEach(plan, inputs, store_pool, [&](const Input& input) {
     Snapshot snapshot =
         table::OpenListed(store, input.table, store_pool, input.surveyed ? &*input.surveyed : nullptr);

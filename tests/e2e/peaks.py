@@ -1,16 +1,28 @@
 """For the tests that hold a command's peak to its --memory."""
 
+import json
 import sys
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from deltalake import write_deltalake
+from oracle import make_table
+
+DEEP = "/".join(["x" * 250] * 12)  # Few such paths take as much memory as many short ones.
 
 # The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
 PRINT_PEAK = """
 import resource, subprocess, sys
 code = subprocess.run(sys.argv[1:]).returncode
 print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024)
+sys.exit(code)
+"""
+# A process's counts include those of the children that it has waited for.
+PRINT_BYTES_READ = """
+import subprocess, sys
+code = subprocess.run(sys.argv[1:]).returncode
+print(open("/proc/self/io").read().split()[1])
 sys.exit(code)
 """
 
@@ -49,3 +61,18 @@ def join_of_many_files(folder, files, below=""):
     for number in range(files):
         (folder / "base" / below / f"{number:040}.npy").write_bytes(content)
     return ["join", "--queries", folder / "queries.npy", "--base", folder / "base", "--out", folder / "out"]
+
+
+def join_of_many_logged_files(folder, entries, files_each):
+    """The same for a Delta table, whose log names files that it lacks."""
+    join = join_of_many_files(folder, 0)
+    write_deltalake(folder / "base", make_table(noise(1, 8)))
+    for version in range(1, entries + 1):
+        adds = (
+            {"path": f"{DEEP}/{version}-{file}", "size": 1, "partitionValues": {}}
+            for file in range(files_each)
+        )
+        (folder / f"base/_delta_log/{version:020}.json").write_text(
+            "\n".join(json.dumps({"add": add}) for add in adds)
+        )
+    return join

@@ -1,8 +1,6 @@
 """A job should run, or be refused at its start, however its columns are cut into pages."""
 
-import duckdb
 import numpy as np
-import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from open_bugs import known_issue, setting_up
@@ -19,21 +17,11 @@ def assert_runs_or_is_refused(nearjoin, folder, mebibytes):
     assert run.returncode == 0 or "on each of 1 worker(s)" in run.stderr
 
 
-@known_issue("the tables give up only half of their memory for a page, and the plan is accepted even so")
-def test_a_page_that_is_larger_than_the_memory_for_it(nearjoin, tmp_path, trigger):
+@known_issue("only a plain page can be read in parts, and the plan is accepted even so")
+def test_a_dictionary_that_is_larger_than_the_memory_for_it(nearjoin, tmp_path, trigger):
     base = make_table(noise(120_000, 8), extra=texts(np.full(120_000, 800)))
-    duckdb.connect(config={"threads": 1}).from_arrow(base).write_parquet(str(tmp_path / "base.parquet"))
-    assert_runs_or_is_refused(nearjoin, tmp_path, 165 if trigger else 330)
-
-
-@known_issue("each field inside a map holds a page and a dictionary, which the plan does not count")
-def test_a_map_of_structs_of_many_texts(nearjoin, tmp_path, trigger):
-    rows, names = 30_000, [f"field{number}" for number in range(120)]
-    structs = pa.StructArray.from_arrays([texts(np.full(rows, 40))] * len(names), names)
-    maps = pa.MapArray.from_arrays(np.arange(rows + 1, dtype=np.int32), np.arange(rows), structs)
-    base = make_table(noise(rows, 8), extra=maps)
-    pq.write_table(base, tmp_path / "base.parquet", row_group_size=rows if trigger else 2000)
-    assert_runs_or_is_refused(nearjoin, tmp_path, 250)
+    pq.write_table(base, tmp_path / "base.parquet", dictionary_pagesize_limit=1 << (30 if trigger else 20))
+    assert_runs_or_is_refused(nearjoin, tmp_path, 165)
 
 
 @known_issue("the value may have left with the file, so the runs are cut again")

@@ -3,7 +3,7 @@
 import shutil
 
 from open_bugs import known_issue, setting_up
-from peaks import join_of_many_files, run_within
+from peaks import join_of_many_logged_files, run_within
 
 
 def late_file(nearjoin, join, out, jobs, name):
@@ -28,8 +28,8 @@ def test_a_late_checkpoint_of_a_dropped_table_stops_no_job(nearjoin, small_table
     assert following.returncode == 0, following.stderr
 
 
-@known_issue("a table's files are counted only once all of them are listed")
-def test_listing_very_many_files_stays_within_memory(nearjoin, tmp_path, trigger):
+@known_issue("a log entry is fetched whole")
+def test_one_huge_log_entry_stays_within_memory(nearjoin, tmp_path, trigger):
     with setting_up():
-        join = join_of_many_files(tmp_path, 20_000 if trigger else 20, below="/".join(["x" * 250] * 12))
+        join = join_of_many_logged_files(tmp_path, *((1, 45_000) if trigger else (45, 1000)))
     run_within(nearjoin, 150, *join, "--threads", 1, code=None)

@@ -10,6 +10,7 @@
 #include "cluster/worker/loading/borrowing.h"
 #include "job/input_sums.h"
 #include "job/ledger.h"
+#include "job/opening.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
 #include "planner/planner.h"
@@ -94,6 +95,10 @@ Detached WorkerJob::Begin(Batch packed_plan) {
   if (hooks_.is_leaving() && MemoryClaim(work->plan().worker_bytes()).lacking_bytes().value_or(0) > 0) {
     while (hooks_.is_leaving()) co_await scope_.Sleep(kPollSoonSeconds);
   }
+  // Kept stripes wait for the real plan only if they leave room for its lists of files.
+  if (work->plan().has_opening() &&
+      MemoryClaim(MostBytesToOpen(work->plan())).lacking_bytes().value_or(0) > 0)
+    kept_ = {};
   context_.work = std::move(work);
   kept_.checked_run_id == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();

@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <ranges>
 #include <set>
 #include <span>
 
 #include "base/letter_case.h"
+#include "base/listing_room.h"
 #include "delta/log.h"
 #include "store/hidden_names.h"
 #include "store/url.h"
@@ -55,6 +57,7 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
     return !name.empty() && (IsHiddenFolder(name) || !Matches(std::span(pattern).first(1), Segments{name}));
   });
   std::vector<std::vector<ObjectInfo>> found(names.size());
+  ListingRoom room;
   pool.ParallelFor(names.size(), [&](size_t i) {
     const std::string url = root + "/" + names[i];
     const auto file = names[i].empty() ? std::nullopt : store.Stat(url);
@@ -62,9 +65,13 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
     if (!file || IsS3(url)) found[i] = store.List(url);
     if (file) found[i].push_back(*file);
     if (found[i].empty()) RequireNoLinkToNothing(url);
+    for (const ObjectInfo& object : found[i]) room.Add(object.url);
   });
   std::vector<ObjectInfo> objects;
-  for (auto& some : found) std::ranges::move(some, std::back_inserter(objects));
+  for (ObjectInfo& object : found | std::views::join) {
+    room.Add({});
+    objects.push_back(std::move(object));
+  }
   std::ranges::sort(objects, {}, &ObjectInfo::url);
   return objects;
 }
@@ -111,7 +118,7 @@ void DropLaterLinks(Found& found, const std::set<std::string>& earlier) {
 }
 
 Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<std::string>& earlier,
-                         Pool& pool) {
+                         Pool& pool, ListingRoom& room) {
   const std::string url = WithoutStreamLog(named);
   Found found{.root = url};
   Segments pattern;
@@ -131,6 +138,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
     if (const auto hidden = std::ranges::find_if(path, IsHiddenFolder); hidden != path.end()) {
       is_finished |= *hidden == "_SUCCESS" && pattern.empty();
     } else if (!IsHidden(NameOf(object.url)) && Matches(pattern, path) && !MarksFolder(object, objects)) {
+      room.Add(object.url);
       found.files.push_back(object);
     }
   }
@@ -151,13 +159,13 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
 }
 
 Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
-           const std::set<std::string>& earlier, Pool& pool) {
+           const std::set<std::string>& earlier, Pool& pool, ListingRoom& room) {
   const auto file = FileAt(store, url);
   if (!file) {
-    if (auto table = delta::ReadTable(store, url, version)) return {.delta_table = std::move(table)};
+    if (auto table = delta::ReadTable(store, url, version, &room)) return {.delta_table = std::move(table)};
   }
   return file ? Found{.root = FolderOf(url), .files = {*file}}
-              : FindInFolderOrGlob(store, url, earlier, pool);
+              : FindInFolderOrGlob(store, url, earlier, pool, room);
 }
 
 [[noreturn]] void RefuseSecondName(std::string_view first, std::string_view second) {
@@ -168,7 +176,7 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
 }
 
 Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const std::vector<Found>& found,
-                       Pool& pool) {
+                       Pool& pool, ListingRoom& room) {
   Listing listing;
   std::string common_root = found[0].root;
   std::set<std::string> checked;
@@ -192,7 +200,10 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
     }
     const std::vector<ObjectInfo>& files = found[i].files;
     std::vector<std::string> real(files.size());
-    pool.ParallelFor(files.size(), [&](size_t file) { real[file] = FollowLinks(files[file].url); });
+    pool.ParallelFor(files.size(), [&](size_t file) {
+      real[file] = FollowLinks(files[file].url);
+      room.Add(real[file]);
+    });
     for (size_t file = 0; file < files.size(); ++file) {
       const bool is_linked = real[file] != real_root + files[file].url.substr(found[i].root.size());
       if (is_linked && !real[file].empty() && !IsHidden(NameOf(real[file]))) check(FolderOf(real[file]));
@@ -200,17 +211,20 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
       if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(files[file].url));
     }
     RequireOutsideManagedTables(store, urls[i], folders, files.empty() ? urls[i] : files[0].url, pool);
+    if (!folders.empty()) RequireNoDeniedLog(store, urls[i], found[i].root, files);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }
     for (size_t file = 0; file < files.size(); ++file) {
       const std::string& url = files[file].url;
-      if (const auto [first, is_new] = taken.emplace(real[file].empty() ? url : real[file], url); !is_new)
+      room.Add(url);
+      if (real[file].empty()) real[file] = url;
+      if (const auto [first, is_new] = taken.emplace(std::move(real[file]), url); !is_new)
         RefuseSecondName(first->second, url);
       listing.files.push_back({.object = files[file]});
     }
   }
-  AddHivePartitions(common_root, listing);
+  AddHivePartitions(common_root, listing, room);
   return listing;
 }
 
@@ -221,9 +235,11 @@ Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::se
   const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
   std::vector<Found> found(urls.size());
-  pool.ParallelFor(urls.size(), [&](size_t i) { found[i] = Find(store, urls[i], version, earlier, pool); });
+  ListingRoom room;
+  pool.ParallelFor(urls.size(),
+                   [&](size_t i) { found[i] = Find(store, urls[i], version, earlier, pool, room); });
   if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
-  Listing listing = ListPlainFiles(store, urls, found, pool);
+  Listing listing = ListPlainFiles(store, urls, found, pool, room);
   listing.has_stream = std::ranges::any_of(found, &Found::has_stream);
   if (version) {
     throw Error(ErrorKind::kUsage,

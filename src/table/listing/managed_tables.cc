@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <optional>
+#include <regex>
 #include <set>
 
 #include "delta/layout.h"
 #include "store/hidden_names.h"
 #include "store/url.h"
+#include "table/file/file_errors.h"
 #include "table/listing/paths.h"
+#include "table/parquet/parquet_file.h"
 
 namespace nearjoin::table {
 namespace {
@@ -71,9 +75,8 @@ bool IsTable(Store& store, const std::string& folder, const ManagedFormat& forma
   }
 }
 
-}  // namespace
-
-std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder, const std::string& witness) {
+std::optional<std::vector<std::string>> NamesUnlessDenied(Store& store, const std::string& folder,
+                                                          const std::string& witness) {
   constexpr int kDenials = 5;
   for (int denials = 0; denials < kDenials; ++denials) {
     try {
@@ -83,7 +86,63 @@ std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder,
     }
     store.Stat(witness);
   }
-  return {};
+  return std::nullopt;
+}
+
+bool IsNamedAsByDeltalake(const ObjectInfo& file) {
+  static const std::regex kName(R"(part-\d{5}-[-0-9a-f]{36}-c000(\.\w{1,8})?\.parquet)");
+  return std::regex_match(std::string(NameOf(file.url)), kName);
+}
+
+// Spark gives plain files such names too, but its writer is not one of Rust's.
+bool HasWriterOfDeltalake(Store& store, const ObjectInfo& file) {
+  std::string writer;
+  try {
+    writer = NamingFile(file.url, [&] { return WriterOf(FileBytes(store, file)); });
+  } catch (const Error& error) {
+    // If the job needs this file, opening it gives the cause.
+    if (error.kind() != ErrorKind::kInput) throw;
+  }
+  return writer.starts_with("delta-rs") || writer.starts_with("parquet-rs") ||
+         writer.starts_with("datafusion");
+}
+
+// Keys may read more than they may list. A log has its first entry until it has a checkpoint.
+bool MayReadFromLog(Store& store, const std::string& table) {
+  const std::string urls[] = {delta::LogFileUrl(table, 0),
+                              std::format("{}/{}/_last_checkpoint", table, delta::kLogFolder)};
+  return std::ranges::any_of(urls, [&](const std::string& url) {
+    try {
+      return store.Stat(url).has_value();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kInput) throw;
+      return false;
+    }
+  });
+}
+
+}  // namespace
+
+std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder, const std::string& witness) {
+  return NamesUnlessDenied(store, folder, witness).value_or(std::vector<std::string>());
+}
+
+void RequireNoDeniedLog(Store& store, const std::string& input, const std::string& root,
+                        std::span<const ObjectInfo> files) {
+  if (!IsS3(root) || files.empty() || NameOf(root).find('=') == std::string_view::npos) return;
+  std::string table = root;
+  while (NameOf(table).find('=') != std::string_view::npos) table = FolderOf(table);
+  const std::string log = std::format("{}/{}", table, delta::kLogFolder);
+  if (NamesUnlessDenied(store, log, files[0].url)) return;
+  const ManagedFormat& format = kFormats[0];
+  if (MayReadFromLog(store, table)) Refuse(input, format, table);
+  const auto file = std::ranges::find_if(files, IsNamedAsByDeltalake);
+  if (file == files.end() || !HasWriterOfDeltalake(store, *file)) return;
+  throw Error(ErrorKind::kInput,
+              std::format("{} seems to be a partition of the Delta table {}, so it can hold old and deleted "
+                          "rows: deltalake wrote {}, and the keys may not list {}",
+                          input, table, file->url, log),
+              std::format("{}; if it is no such table, let the keys list that folder", format.hint));
 }
 
 void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,

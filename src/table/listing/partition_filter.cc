@@ -49,7 +49,7 @@ std::shared_ptr<arrow::Array> ValuesOf(const arrow::Field& column, const Listing
       value = NamingFile(file.object.url,
                          [&] { return ParsePartitionValue(text->second.value_or(""), column.type()); });
     }
-    Check(values->AppendScalar(*value));
+    Check(value->is_valid ? values->AppendScalar(*value) : values->AppendNull());
   }
   return Unwrap(values->Finish());
 }

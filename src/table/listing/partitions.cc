@@ -71,7 +71,7 @@ std::vector<std::pair<std::string_view, arrow::Decimal256>> WithValues(const std
 
 }  // namespace
 
-void AddHivePartitions(const std::string& root, Listing& listing) {
+void AddHivePartitions(const std::string& root, Listing& listing, ListingRoom& room) {
   std::map<std::string, bool, InAnyLetterCase> is_integer;
   for (ListedFile& file : listing.files) {
     Segments folders = SegmentsBelow(root, file.object.url);
@@ -92,9 +92,16 @@ void AddHivePartitions(const std::string& root, Listing& listing) {
       file.partition_values[key] = is_null ? std::nullopt : std::optional(value);
       is_integer.try_emplace(key, true).first->second &= is_null || IsInteger(value);
     }
+    if (!file.partition_values.empty()) room.Add(file.object.url);
   }
   for (const auto& [key, integer] : is_integer) {
-    listing.partition_columns.push_back(arrow::field(key, integer ? arrow::int64() : arrow::utf8()));
+    const bool are_null = std::ranges::all_of(listing.files, [&](const ListedFile& file) {
+      const auto value = file.partition_values.find(key);
+      return value != file.partition_values.end() && !value->second;
+    });
+    listing.partition_columns.push_back(arrow::field(key, are_null  ? arrow::null()
+                                                          : integer ? arrow::int64()
+                                                                    : arrow::utf8()));
   }
 }
 

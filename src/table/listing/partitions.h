@@ -7,13 +7,14 @@
 #include <set>
 #include <string>
 
+#include "base/listing_room.h"
 #include "table/file/types.h"
 #include "table/listing/listing.h"
 
 namespace nearjoin::table {
 
 // Makes columns of the folders named KEY=VALUE below `root`, as Hive does.
-void AddHivePartitions(const std::string& root, Listing& listing);
+void AddHivePartitions(const std::string& root, Listing& listing, ListingRoom& room);
 
 // Any exception means that the text is not of this type.
 std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type);

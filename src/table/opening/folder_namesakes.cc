@@ -20,7 +20,8 @@ constexpr uint64_t kStepRows = 1 << 16;
 
 // What each row must have. A spelling that is unknown here may stand for any one value.
 ScalarPtr ValueSpelled(const std::string& text, FileReader& reader, int column) {
-  const TypePtr type = HeldType(reader.schema()->field(column)->type());
+  TypePtr type = HeldType(reader.schema()->field(column)->type());
+  if (type->id() == arrow::Type::NA) type = arrow::large_utf8();
   const auto first = [&] {
     return Expect(Conform(*reader.ReadColumn(column, 0, 1).front(), type)->GetScalar(0));
   };
@@ -60,15 +61,19 @@ bool AllRowsHave(FileReader& reader, int column, const ScalarPtr& value) {
 
 }  // namespace
 
-void RequireFolderFitsRows(const TableFile& file, const std::string& name, const std::string& text) {
-  const int column = file.Find(name);
+void RequireFolderFitsRows(const TableFile& file, const std::string& name,
+                           const std::optional<std::string>& text) {
+  const int column = file.reader().rows() > 0 ? file.Find(name) : -1;
   if (column < 0) return;
-  const ScalarPtr value = ValueSpelled(text, file.reader(), column);
+  const ScalarPtr value =
+      text ? ValueSpelled(*text, file.reader(), column)
+           : arrow::MakeNullScalar(HeldType(file.reader().schema()->field(column)->type()));
   if (StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value)) return;
-  throw Error(ErrorKind::kInput,
-              std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
-                          Quote(name), file.file().url(), Quote(name + "=" + text)),
-              "rename the column or the folders' key");
+  throw UnclearColumn(
+      ErrorKind::kInput,
+      std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
+                  Quote(name), file.file().url(), Quote(name + "=" + text.value_or("NULL"))),
+      "rename the column or the folders' key");
 }
 
 }  // namespace nearjoin::table

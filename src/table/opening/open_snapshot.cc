@@ -42,6 +42,8 @@ constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
 
 constexpr uint64_t kFewFiles = 8;
 constexpr size_t kPreviewedFiles = 4;
+// A filter on folders should not cost the footers of a whole table.
+constexpr size_t kMostRuledOutFiles = 32;
 
 class SnapshotOpener {
  public:
@@ -105,6 +107,7 @@ class SnapshotOpener {
       facts_.resize(listing_.files.size());
       for (const FileFacts& facts : surveyed->files()) facts_.at(facts.number()) = facts;
     }
+    pool_.ParallelFor(some_ruled_out_.size(), [&](size_t i) { CheckRuledOut(some_ruled_out_[i]); });
     if (way_of_reading_) KeepFacts();
     SettleColumns();
     SettleVectors(surveyed != nullptr ? Counting::kDone : Counting::kToDo);
@@ -193,11 +196,7 @@ class SnapshotOpener {
   }
 
   void KeepShare() {
-    if (!columns_.has_ids) {
-      throw Error(ErrorKind::kUsage,
-                  std::format("{} cannot be read in parts, as its ids are positions", spec_.url()),
-                  "leave out --part");
-    }
+    if (!columns_.has_ids) RefuseSharesOfPositions(spec_);
     std::vector<ListedFile> files;
     for (size_t i = spec_.share(); i < listing_.files.size(); i += spec_.shares())
       files.push_back(std::move(listing_.files[i]));
@@ -206,17 +205,26 @@ class SnapshotOpener {
   }
 
   // Where rows have ids of their own, positions only serve to order them, so files that the filter rules out
-  // need never be opened.
+  // are dropped.
   void FilterByPartition() {
     const auto filter = SharedFilter(spec_.where());
     filter_columns_ = filter->columns;
     PartitionVerdict verdict = FilterPartitions(*filter, listing_, spec_.url());
+    if (!IsDeclared()) filtered_folders_ = arrow::Schema(verdict.columns).field_names();
     std::vector<ListedFile> files;
+    std::vector<size_t> dropped;
     may_pass_.clear();
     for (size_t i = 0; i < listing_.files.size(); ++i) {
-      if (columns_.has_ids && !verdict.may_pass[i]) continue;
+      if (columns_.has_ids && !verdict.may_pass[i]) {
+        dropped.push_back(i);
+        continue;
+      }
       files.push_back(std::move(listing_.files[i]));
       may_pass_.push_back(verdict.may_pass[i]);
+    }
+    if (!filtered_folders_.empty()) {
+      for (const size_t place : SpreadFromLast(dropped.size(), kMostRuledOutFiles))
+        some_ruled_out_.push_back(std::move(listing_.files[dropped[place]]));
     }
     listing_.files = std::move(files);
     if (verdict.is_final) return;
@@ -302,6 +310,7 @@ class SnapshotOpener {
     const Reading reading(ReadingRoom::ForPlanning(), file.url());
     const TableFile opened = TableFile::Identify(store_, snapshot_, file);
     file.set_rows(opened.reader().rows() - opened.deleted().size());
+    RequireFilteredFoldersFit(listing_.files[index], opened);
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
     spellings_.Note(*opened.reader().schema(), facts);
     for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
@@ -317,13 +326,37 @@ class SnapshotOpener {
     if (snapshot_.filters_rows()) file.set_filter_step_rows(FileFilter(snapshot_, opened).StepRows());
   }
 
+  bool IsId(const std::string& name) const { return columns_.has_ids && name == columns_.attributes[0]; }
+
+  void RequireFilteredFoldersFit(const ListedFile& listed, const TableFile& opened) const {
+    for (const std::string& name : filtered_folders_) {
+      const auto value = listed.partition_values.find(name);
+      if (value != listed.partition_values.end() && !IsId(name))
+        RequireFolderFitsRows(opened, name, value->second);
+    }
+  }
+
+  // The job does not need this file, so it may be damaged, denied or half written.
+  void CheckRuledOut(const ListedFile& listed) const {
+    try {
+      DataFile file = Describe(listed);
+      NamingFile(file.url(), [&] {
+        const Reading reading(ReadingRoom::ForPlanning(), file.url());
+        RequireFilteredFoldersFit(listed, TableFile::Identify(store_, snapshot_, file));
+      });
+    } catch (const UnclearColumn&) {
+      throw;
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+  }
+
   // A file that lacks a column which others hold takes its value from its folder, or its manifest, too.
   void NotePartitionValue(size_t index, const TableFile& opened, const std::string& name) {
     const auto& values = listing_.files[index].partition_values;
     const auto value = values.find(name);
     if (value == values.end() || !value->second) return;
-    const bool is_id = columns_.has_ids && name == columns_.attributes[0];
-    if (!IsDeclared() && !is_id) RequireFolderFitsRows(opened, name, *value->second);
+    if (!IsDeclared() && !IsId(name)) RequireFolderFitsRows(opened, name, value->second);
     const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
     const bool has_only_partitions = IsDeclared() && snapshot_.table_format() == DELTA;
     if (std::ranges::none_of(listing_.partition_columns, is_it) &&
@@ -541,6 +574,8 @@ class SnapshotOpener {
   TableColumns columns_;
   bool has_files_;
   std::vector<std::string> filter_columns_;
+  std::vector<std::string> filtered_folders_;  // Those of them for which the filter goes by folders.
+  std::vector<ListedFile> some_ruled_out_;     // By those folders.
   Spellings spellings_;
   arrow::FieldVector declared_for_filter_;
   uint64_t wanted_bytes_ = 0;  // Of the whole table.
@@ -553,6 +588,12 @@ class SnapshotOpener {
 };
 
 }  // namespace
+
+void RefuseSharesOfPositions(const TableSpec& spec) {
+  throw Error(ErrorKind::kUsage,
+              std::format("{} cannot be read in parts, as its ids are positions", spec.url()),
+              "leave out --part");
+}
 
 void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool& pool) {
   const auto by_url = SnapshotOpener(store, table, pool).Recall(earlier);

@@ -17,6 +17,9 @@ struct ListedTable {
   uint32_t facts_generation = 0;
 };
 
+// See TableSpec::shares.
+[[noreturn]] void RefuseSharesOfPositions(const TableSpec& spec);
+
 // Gives each listed file the facts that `earlier` has of it, if it is unchanged and is read in the same way.
 void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool& pool);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <numeric>
+#include <span>
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
@@ -17,20 +18,22 @@ namespace {
 // A misspelt name should not cost the footers of a whole table.
 constexpr size_t kMostOtherFiles = 64;
 
-// Returns the files' indices, beginning with those whose partitions pass the filter. The others may have an
-// older schema.
-std::vector<size_t> WantedFirst(const TableSpec& spec, const Listing& listing) {
+// Returns the files' indices, beginning with those whose partitions pass the filter, and how many those are.
+// The others may have an older schema.
+std::pair<std::vector<size_t>, size_t> WantedFirst(const TableSpec& spec, const Listing& listing) {
   std::vector<size_t> order(listing.files.size());
   std::iota(order.begin(), order.end(), 0);
-  if (spec.where().empty()) return order;
+  size_t wanted = order.size();
+  if (spec.where().empty()) return {order, wanted};
   try {
     const PartitionVerdict verdict = FilterPartitions(ParseFilter(spec.where()), listing, spec.url());
-    std::ranges::stable_partition(order, [&](size_t file) { return verdict.may_pass[file]; });
+    wanted -=
+        std::ranges::stable_partition(order, [&](size_t file) { return verdict.may_pass[file]; }).size();
   } catch (const Error& error) {
     // The files may hold a partition column in a type that fits the filter. If not, the error comes again.
     if (error.kind() != ErrorKind::kUsage) throw;
   }
-  return order;
+  return {order, wanted};
 }
 
 // Returns whether the table has rows.
@@ -46,12 +49,50 @@ bool TakeFirstFile(Listing& listing, TableColumns& columns) {
   return listing.first_file->has_rows;
 }
 
+bool HasClearVectors(const arrow::Schema& schema, const TableSpec& spec) {
+  try {
+    ChooseVectorColumn(schema, spec, spec.url());
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+std::shared_ptr<arrow::Schema> SchemaOf(Store& store, const ListedFile& listed) {
+  DataFile file = Describe(listed);
+  return NamingFile(file.url(), [&] { return IdentifyFile(store, file, true)->schema(); });
+}
+
+// A column of only nulls has no type by which to know it for the vectors, so it takes that of another file.
+void TypeColumnsOfNulls(Store& store, const TableSpec& spec, std::span<const size_t> wanted,
+                        Listing& listing) {
+  auto& schema = listing.first_file->schema;
+  const auto is_untyped = [](const FieldPtr& column) { return HoldsOnlyNulls(*column); };
+  for (const size_t place : SpreadFromLast(wanted.size(), kMostOtherFiles)) {
+    arrow::FieldVector fields = schema->fields();
+    if (std::ranges::none_of(fields, is_untyped) || HasClearVectors(*schema, spec)) return;
+    const auto other = SchemaOf(store, listing.files[wanted[place]]);
+    for (FieldPtr& column : fields) {
+      const FieldPtr typed = other->GetFieldByName(column->name());
+      if (typed && is_untyped(column)) column = typed;
+    }
+    schema = arrow::schema(std::move(fields), schema->metadata());
+  }
+}
+
 }  // namespace
+
+std::vector<size_t> SpreadFromLast(size_t count, size_t most) {
+  std::vector<size_t> places;
+  for (size_t i = 0; i < count; i += DivideUp(count, most)) places.push_back(count - 1 - i);
+  return places;
+}
 
 void LearnColumns(Store& store, const TableSpec& spec, Listing& listing) {
   if (listing.declared || listing.first_file) return;
   listing.first_file = {.schema = arrow::schema(arrow::FieldVector{})};
-  for (const size_t number : WantedFirst(spec, listing)) {
+  const auto [order, wanted] = WantedFirst(spec, listing);
+  for (const size_t number : order) {
     const DataFile listed = Describe(listing.files[number]);
     NamingFile(listed.url(), [&] {
       DataFile file = listed;
@@ -61,6 +102,9 @@ void LearnColumns(Store& store, const TableSpec& spec, Listing& listing) {
     // An empty file's types are often just a writer's guess.
     if (listing.first_file->has_rows) break;
   }
+  // Any other job would fail for those nulls.
+  if (spec.skip_invalid() || !spec.where().empty())
+    TypeColumnsOfNulls(store, spec, std::span(order).first(wanted), listing);
 }
 
 FieldPtr TableColumns::Declared(const std::string& name) const {
@@ -70,9 +114,9 @@ FieldPtr TableColumns::Declared(const std::string& name) const {
 
 FieldPtr TableColumns::FindInOtherFiles(Store& store, const std::string& name) const {
   for (const ListedFile& listed : other_files) {
-    DataFile file = Describe(listed);
-    const auto stored = NamingFile(file.url(), [&] { return IdentifyFile(store, file, true)->schema(); });
-    if (const int column = FindColumn(*stored, name, file.url()); column >= 0) return stored->field(column);
+    const auto stored = SchemaOf(store, listed);
+    if (const int column = FindColumn(*stored, name, listed.object.url); column >= 0)
+      return stored->field(column);
   }
   return nullptr;
 }
@@ -98,8 +142,8 @@ TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing
     id = column->name();
   }
   const size_t files = listing.declared ? 0 : listing.files.size();
-  for (size_t i = 0; i < files; i += DivideUp(files, kMostOtherFiles))
-    columns.other_files.push_back(listing.files[files - 1 - i]);
+  for (const size_t i : SpreadFromLast(files, kMostOtherFiles))
+    columns.other_files.push_back(listing.files[i]);
   columns.has_ids = id.has_value();
   if (id) columns.attributes.push_back(*id);
   for (const std::string& name : spec.columns()) {

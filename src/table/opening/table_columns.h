@@ -28,6 +28,10 @@ struct TableColumns {
   std::vector<ListedFile> other_files;
 };
 
+// At most `most` of the places below `count`, evenly spaced and descending. The last file is often the
+// newest.
+std::vector<size_t> SpreadFromLast(size_t count, size_t most);
+
 // Opens the file that gives the table its columns, unless the listing has them. Were every worker to do that,
 // the few servers that hold the file would keep them all waiting.
 void LearnColumns(Store& store, const TableSpec& spec, Listing& listing);

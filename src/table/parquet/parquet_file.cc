@@ -487,6 +487,10 @@ std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes) {
   return ParseFooter(BytesOfFooter(bytes)->span_as<uint8_t>());
 }
 
+std::string WriterOf(const FileBytes& bytes) {
+  return FooterWindows(BytesOfFooter(bytes)).first().created_by();
+}
+
 std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid) {
   return std::make_unique<ParquetFile>(std::move(bytes), file, skip_invalid);
 }

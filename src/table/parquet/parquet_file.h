@@ -12,6 +12,8 @@ inline constexpr uint64_t kUsualFooterBytes = 16 << 10;
 uint64_t FooterBytes(const FileBytes& bytes);
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes);
+// The footer's `created_by`.
+std::string WriterOf(const FileBytes& bytes);
 
 std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid);
 

@@ -371,3 +371,10 @@ def test_parts_give_folders_the_types_of_the_whole(nearjoin, in_parts, in_steps,
     nearjoin.run("join", *job)
     for check in (in_parts, in_steps):
         assert check("verify", *job)["ok"]
+
+
+def test_queries_in_many_files_may_have_positions_for_ids(nearjoin, tables, in_parts, in_steps, tmp_path):
+    job = [*tables, "--out", tmp_path / "out", "--query-row-ids"]
+    nearjoin.run("join", *job)
+    for check in in_parts, in_steps:
+        assert check("verify", *job, "--sample", 10)["sampled_queries"] == 10

@@ -1,6 +1,7 @@
 """Filters, --where and keys agree on which values are equal, whatever their types."""
 
 import datetime
+import operator
 import random
 import uuid
 from decimal import Decimal
@@ -261,3 +262,67 @@ def test_the_hint_for_an_unclear_vector_leaves_the_other_table_alone(join):
     pq.write_table(rows(x=[[5.0]]).rename_columns({"vector": "y"}), "queries")
     write("base", x=[[5.0]])
     assert "pass --query-vector-column with one of" in join(code=INPUT)
+
+
+def write_hours(tmp_path, own_hours):
+    """One file in each folder, which has the column too if its value is given."""
+    for number, (folder, own) in enumerate(own_hours.items()):
+        (tmp_path / f"base/hour={folder}").mkdir(parents=True)
+        columns = {} if own is None else {"hour": [own]}
+        pq.write_table(make_table([(1.0,)], [number], **columns), f"base/hour={folder}/rows")
+    write("queries", hour=["noon"])
+
+
+@pytest.mark.parametrize("ids", [[], ["--row-ids"]], ids=["ids", "positions"])
+@pytest.mark.parametrize("where", ["hour > 2.1", "hour < 2.1", "hour > 2.1 AND id >= 0"])
+def test_a_later_files_column_of_its_folders_name_is_refused(join, tmp_path, where, ids):
+    write_hours(tmp_path, {**dict.fromkeys(range(-70, 2)), 2: 2.5})
+    assert "unclear which column" in join("--base-where", where, *ids, code=INPUT)
+
+
+def test_a_later_files_values_in_a_folder_of_nulls_are_refused(join, tmp_path):
+    write_hours(tmp_path, {1: None, "NULL": 1})
+    assert "unclear which column" in join("--base-where", "hour = 1", code=INPUT)
+
+
+def test_later_files_may_repeat_their_folders_value(join, tmp_path):
+    write_hours(tmp_path, {1: None, 2: 2, 3: 3, "NULL": pa.scalar(None, pa.int64())})
+    assert join("--base-where", "hour < 3") == {(0, 0), (0, 1)}
+
+
+@pytest.mark.parametrize("kind", [pa.null(), pa.int64()], ids=str)
+def test_a_column_of_nulls_in_a_folder_with_a_value_is_refused(join, tmp_path, kind):
+    write_hours(tmp_path, {1: pa.scalar(None, kind)})
+    assert "unclear which column" in join("--base-where", "hour = 1", code=INPUT)
+
+
+def test_a_folder_of_only_nulls_fits_text(join, tmp_path):
+    write_hours(tmp_path, {"NULL": None})
+    assert join("--base-where", "hour = 'noon' OR hour IS NULL") == {(0, 0)}
+    assert join("--base-where", "hour = 'noon' OR hour = 1 OR id = 0", "--base-columns", "hour") == {(0, 0)}
+    assert join("--where", "base.hour = query.hour OR base.hour IS NULL") == {(0, 0)}
+    assert join("--where", "base.hour + 1 > query.id OR base.hour IS NULL") == {(0, 0)}
+    assert join("--match-on", "hour") == set()
+
+
+@pytest.mark.parametrize("scale", [1, 38, 76])
+def test_decimals_that_no_one_type_holds_are_compared_exactly(join, scale):
+    whole = [Decimal(sign + digits) for sign in "+-" for digits in ("0", "1", "2", "9" * 76)]
+    units = ["0", "1", "9" * 76, "9" * scale, "1" + "0" * min(scale, 75), "15" + "0" * min(scale - 1, 74)]
+    fine = [Decimal(f"{sign}{digits}e-{scale}") for sign in "+-" for digits in units]
+    write("queries", x=pa.array([*whole, None], pa.decimal256(76, 0)))
+    write("base", x=pa.array([*fine, None], pa.decimal256(76, scale)))
+    for sign, holds in ("<", operator.lt), ("=", operator.eq), (">=", operator.ge):
+        pairs = {(q, b) for q, left in enumerate(whole) for b, right in enumerate(fine) if holds(left, right)}
+        assert join("--where", f"query.x {sign} base.x") == pairs
+    found = join("--query-where", "x > -1.5 AND x NOT IN (0.5, 1.0)")
+    assert {query for query, _ in found} == {q for q, x in enumerate(whole) if x >= -1 and x != 1}
+
+
+@pytest.mark.parametrize("option", [["--invalid", "skip"], ["--base-where", "embedding IS NOT NULL"]])
+def test_vectors_are_found_by_their_type_after_a_file_of_nulls(join, tmp_path, option):
+    (tmp_path / "base").mkdir()
+    for number, vector in enumerate([None, [1.0], None]):
+        pq.write_table(pa.table({"id": [number], "embedding": [vector]}), f"base/{number}")
+    write("queries", x=[0])
+    assert join(*option) == {(0, 1)}

@@ -1,5 +1,6 @@
 """How a writer cut a column into pages neither fails a job midway nor multiplies its reads."""
 
+import functools
 import sys
 
 import duckdb
@@ -8,17 +9,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from harness import INPUT
 from oracle import brute_force, make_table, read_rows, read_table
-from peaks import noise, run_within, texts
+from peaks import PRINT_BYTES_READ, noise, run_within, texts
 
 ROWS = 120_000  # DuckDB puts them in one page.
-# A process's counts include those of the children that it has waited for.
-PRINT_BYTES_READ = """
-import subprocess, sys
-code = subprocess.run(sys.argv[1:]).returncode
-print(open("/proc/self/io").read().split()[1])
-sys.exit(code)
-"""
 # Each decoding takes fresh memory, so page faults count that work. Huge pages would hide them.
 PRINT_PAGE_FAULTS = """
 import ctypes, resource, subprocess, sys
@@ -87,6 +82,51 @@ def test_a_list_of_structs_of_many_texts(nearjoin, tmp_path):
     assert_carried(tmp_path, base)
 
 
+@pytest.mark.parametrize("kind", ["map", "fixed list"])
+def test_other_containers_of_structs_of_many_texts(nearjoin, tmp_path, kind):
+    rows = 30_000
+    structs = struct_of(120, rows, 40)
+    maps = pa.MapArray.from_arrays(np.arange(rows + 1, dtype=np.int32), np.arange(rows), structs)
+    base = make_table(
+        noise(rows, 8), extra=maps if kind == "map" else pa.FixedSizeListArray.from_arrays(structs, 1)
+    )
+    run_within(nearjoin, 250, *join_of(tmp_path, base, pq.write_table), "--base-columns", "extra")
+    assert_carried(tmp_path, base)
+
+
+def in_one_page(compression, **options):
+    pages = {"data_page_size": 1 << 30, "max_rows_per_page": ROWS, "use_dictionary": False}
+    return functools.partial(pq.write_table, compression=compression, **pages, **options)
+
+
+PAGE_WRITERS = {
+    "duckdb": write_as_duckdb,
+    "plain": in_one_page("none", write_page_checksum=True),
+    "snappy": in_one_page("snappy", data_page_version="2.0"),
+    "zstd": in_one_page("zstd", write_page_checksum=True),
+    "gzip": in_one_page("gzip", data_page_version="2.0"),
+    "brotli": in_one_page("brotli", compression_level=1),
+}
+
+
+@pytest.mark.parametrize(("writer", "is_list"), [*((name, False) for name in PAGE_WRITERS), ("zstd", True)])
+def test_a_page_that_is_larger_than_the_memory_for_it(nearjoin, tmp_path, writer, is_list):
+    extra = list_of(2, ROWS, 450) if is_list else texts(np.full(ROWS, 900))
+    base = make_table(noise(ROWS, 8), extra=extra.take(pa.array(range(ROWS), mask=np.arange(ROWS) % 9 == 0)))
+    run_within(nearjoin, 165, *join_of(tmp_path, base, PAGE_WRITERS[writer]), "--base-columns", "extra")
+    assert_carried(tmp_path, base)
+
+
+def test_a_page_that_is_read_in_parts_must_match_its_checksum(nearjoin, tmp_path):
+    join = join_of(
+        tmp_path, make_table(noise(ROWS, 8), extra=texts(np.full(ROWS, 800))), PAGE_WRITERS["plain"]
+    )
+    with open(tmp_path / "base.parquet", "r+b") as file:
+        file.seek(50 << 20)
+        file.write(b"x")
+    assert "checksum" in run_within(nearjoin, 165, *join, "--base-columns", "extra", code=INPUT).stderr
+
+
 @pytest.mark.parametrize(("version", "compression"), [("1.0", "snappy"), ("1.0", "none"), ("2.0", "zstd")])
 def test_nested_text_keeps_its_nulls_and_empty_lists(nearjoin, tmp_path, version, compression):
     rows = 30_000
@@ -106,10 +146,16 @@ def test_nested_text_keeps_its_nulls_and_empty_lists(nearjoin, tmp_path, version
     def pair(count):
         return pa.StructArray.from_arrays([text(count), text(count)], ["a", "b"], mask=some(count))
 
+    def maps(count):
+        entries = lists(pair, count)
+        keys = texts(np.full(len(entries.values), 10))
+        return pa.MapArray.from_arrays(entries.offsets, keys, entries.values, mask=entries.is_null())
+
     fields = {"list": lists(text, rows), "pair": pair(rows), "number": pa.array(range(rows))}
     columns = {
         "lists": lists(lambda count: lists(text, count), rows),
         "pairs": lists(pair, rows),
+        "maps": maps(rows),
         "mixed": pa.StructArray.from_arrays(fields.values(), list(fields), mask=some(rows)),
     }
     queries = make_table(noise(rows, 8), **columns)

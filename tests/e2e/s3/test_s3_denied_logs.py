@@ -1,0 +1,52 @@
+"""Keys that are limited to one folder may not list a log above it."""
+
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from harness import INPUT
+from limited_keys import ROWS, SPARK_NAME, join_under_keys_for, write_as_spark
+from minio import Minio
+from oracle import brute_force, read_rows
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.mark.parametrize("folder", ["shop=1", "shop=1/day=2"])
+def test_a_partition_that_deltalake_wrote_is_refused(nearjoin, minio, tmp_path, folder):
+    bucket = minio.new_bucket()
+    write_deltalake(
+        f"{bucket}/items", ROWS, partition_by=["shop", "day"], storage_options=minio.storage_options
+    )
+    run = join_under_keys_for(nearjoin, minio, f"{bucket}/items/{folder}", tmp_path, code=INPUT)
+    assert f"Delta table {bucket}/items," in run.stderr
+
+
+def test_any_partition_is_refused_if_its_log_may_be_read(nearjoin, minio, tmp_path):
+    partition = write_as_spark(minio, SPARK_NAME, has_log=True)
+    run = join_under_keys_for(nearjoin, minio, partition, tmp_path, reads_all=True, code=INPUT)
+    assert "Delta table" in run.stderr
+
+
+@pytest.mark.parametrize("reads_all", [False, True])
+@pytest.mark.parametrize("name", [SPARK_NAME, SPARK_NAME.replace(".c000", "-c000")])
+def test_a_partition_of_plain_files_is_joined(nearjoin, minio, tmp_path, name, reads_all):
+    partition = write_as_spark(minio, name, has_log=False)
+    join_under_keys_for(nearjoin, minio, partition, tmp_path, reads_all=reads_all)
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
+
+
+def test_a_partition_that_a_filter_rules_out_may_be_denied(nearjoin, minio, tmp_path):
+    bucket = minio.new_bucket().removeprefix("s3://")
+    for region in "ab":
+        pq.write_table(ROWS, f"{bucket}/items/region={region}/rows", filesystem=minio.filesystem)
+    env = minio.env_under(
+        {"Action": "s3:GetObject", "Resource": f"arn:aws:s3:::{bucket}/items/region=a/*"},
+        {"Action": "s3:ListBucket", "Resource": f"arn:aws:s3:::{bucket}"},
+    )
+    tables = ["--queries", f"s3://{bucket}/items/region=a", "--base", f"s3://{bucket}/items"]
+    nearjoin.run("join", *tables, "--base-where", "region = 'a'", "--out", tmp_path / "out", env=env)
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
