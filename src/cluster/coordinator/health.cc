@@ -122,6 +122,11 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
     for (const Address& peer : patients[index].says.garbled()) note(index, peer, kGarbles);
   }
 
+  // In a congested network any worker has some stalled links at any time, and only one that stays broken
+  // tells.
+  const auto hears_late = [](const Patient& each) { return each.says.late_peer_seconds() >= kPingSeconds; };
+  const bool is_congested =
+      std::cmp_greater(std::ranges::count_if(patients, hears_late), FewOf(patients.size()));
   Symptoms symptoms(patients.size());
   const auto guilt = [&](const auto& links) {
     const Patient& end = patients[links.first];
@@ -133,14 +138,14 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
     const auto worst = ages.extract(std::ranges::max_element(ages, {}, guilt));
     Symptom& symptom = symptoms[worst.key()];
     for (const auto& [peer, age] : worst.mapped()) {
-      symptom.measure += age;
+      symptom.measure = is_congested ? std::max(symptom.measure, age) : symptom.measure + age;
       ages[peer].erase(worst.key());
       if (ages[peer].empty()) ages.erase(peer);
     }
     // Congestion explains neither several dead links among prompt ones, nor a relapse.
     const Patient& end = patients[worst.key()];
     Record& record = records_.at(end.address);
-    if (confirmed.contains(worst.key()) &&
+    if (!is_congested && confirmed.contains(worst.key()) &&
         worst.mapped().size() > 1 + patients.size() / kPeersPerStalledLink &&
         end.says.late_peer_seconds() < kQuietSeconds)
       record.cut_off_until = now + kHalfLifeSeconds;

@@ -60,7 +60,8 @@ class Health {
   };
   using Symptoms = std::vector<Symptom>;  // By patient, and then for any others to compare with.
 
-  // The measure is the sum of the ages of the broken links that are laid to each.
+  // The measure is the sum of the ages of the broken links that are laid to each, or under congestion the
+  // largest.
   Symptoms BrokenLinks(const std::vector<Patient>& patients, double now);
   void Judge(const std::vector<Patient>& patients, const Symptoms& symptoms, double first_seconds,
              double now);

@@ -11,14 +11,15 @@ constexpr size_t kBytesWorthAThread = 128 << 10;
 }  // namespace
 
 void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply,
-                bool may_detour) {
+                IfSilent if_silent) {
   const double now = runtime_.Now();
   question.set_number(runtime_.Random());
   Asked& asked =
       asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kLongestRetrySeconds};
   PeerMessage message;
   *message.mutable_question() = std::move(question);
-  if (may_detour) asked.detour.emplace(message).mutable_question()->set_meant_for(peer);
+  asked.waits = std::move(if_silent.waits);
+  if (if_silent.detours) asked.detour.emplace(message).mutable_question()->set_meant_for(peer);
   peers_.Send(peer, std::move(message));
   Detour(asked);
 }
@@ -32,7 +33,7 @@ void Calls::Detour(Asked& asked) {
   const std::vector<Address>& workers = peers_.routes().workers();
   const Address& third = workers[runtime_.Random() % workers.size()];
   if (third == runtime_.address() || peers_.IsSilent(third)) return;
-  asked.detour_at = now + std::max(kBeatSeconds, (now - asked.asked_at) / 2);
+  asked.detour_at = now + std::clamp((now - asked.asked_at) / 2, kBeatSeconds, kLongestRetrySeconds);
   peers_.Send(third, *asked.detour);
 }
 
@@ -120,6 +121,10 @@ void Calls::Finish(uint64_t number, std::optional<Reply> reply) {
   if (asked && *asked.mapped().life) asked.mapped().on_reply(std::move(reply));
 }
 
+bool Calls::OutlastsSilence(const Asked& asked) const {
+  return peers_.routes().TakesPart(asked.peer) && asked.waits && asked.waits();
+}
+
 void Calls::Tick() {
   const double now = runtime_.Now();
   std::erase_if(callers_, [&](const auto& entry) {
@@ -129,9 +134,7 @@ void Calls::Tick() {
   });
   std::vector<uint64_t> failed;
   for (auto& [number, asked] : asked_) {
-    const bool awaits_detour =
-        asked.detour && peers_.routes().TakesPart(asked.peer) && now - asked.asked_at < kLongestRetrySeconds;
-    if (!*asked.life || (peers_.IsLost(asked.peer, asked.asked_at) && !awaits_detour)) {
+    if (!*asked.life || (peers_.IsLost(asked.peer, asked.asked_at) && !OutlastsSilence(asked))) {
       failed.push_back(number);
       continue;
     }

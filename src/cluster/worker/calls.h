@@ -3,6 +3,9 @@
 // A question whose answer is late is not repeated. The asker sends a small reminder instead, and a peer that
 // does not know the question refuses it. That queues behind any answer, so a slow network causes no extra
 // traffic. Only a question for a few rows is repeated, through a third worker, if the peer is silent.
+//
+// A silent link may only be congested, and then still delivers all that it was given. So a question is given
+// up for silence only if its asker can turn to someone else.
 #pragma once
 
 #include <functional>
@@ -34,12 +37,17 @@ class Calls {
   // It gets nothing if the peer refused, is lost, or sent damaged rows.
   using OnReply = std::function<void(std::optional<Reply>)>;
 
+  struct IfSilent {
+    std::function<bool()> waits;  // While this is true, only the peer's leaving ends the question.
+    bool detours;
+  };
+
   Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error)
       : runtime_(runtime), peers_(peers), on_error_(std::move(on_error)) {}
 
   // Calls back once, unless `scope` is destroyed first. The peer may be this worker.
   void Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply,
-           bool may_detour = false);
+           IfSilent if_silent = {});
 
   Caller OnQuestion(const Address& from, const Question& question);
   // For a question that is meant for another worker.
@@ -60,11 +68,13 @@ class Calls {
     OnReply on_reply;
     double asked_at = 0;
     double remind_at = 0;
+    std::function<bool()> waits;
     std::optional<PeerMessage> detour;
     double detour_at = 0;
   };
 
   void Detour(Asked& asked);
+  bool OutlastsSilence(const Asked& asked) const;
   void Finish(uint64_t number, std::optional<Reply> reply);
   void Refuse(const Address& asker, uint64_t number);
 

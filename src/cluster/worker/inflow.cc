@@ -109,7 +109,14 @@ void Inflow::Ask(const Address& keeper, const std::vector<uint32_t>& tasks) {
     const OnPiece on_piece = on_piece_;
     on_piece(std::move(reply->rows), reply->tasks.size());
   };
-  context_.calls.Ask(scope_, keeper, std::move(question), on_reply, IsSmall(context_.plan(), need_));
+  const auto still_keeps = [this, keeper, tasks] {
+    return std::ranges::any_of(tasks, [&](uint32_t task) {
+      const Address* now = context_.routes().KeeperOf(need_.step, task);
+      return now != nullptr && *now == keeper;
+    });
+  };
+  context_.calls.Ask(scope_, keeper, std::move(question), on_reply,
+                     {.waits = still_keeps, .detours = IsSmall(context_.plan(), need_)});
 }
 
 void Inflow::Read(uint32_t index) {

@@ -16,6 +16,7 @@ void Relay::Have(Batch whole) {
   whole_ = std::move(whole);
   hash_ = Hash(BytesIn(*whole_));
   pieces_.clear();
+  asking_.clear();
   AnswerWaiting();
   hooks_.on_arrival(whole_);
 }
@@ -40,30 +41,34 @@ void Relay::Tick(bool is_made) {
   std::vector<Address> ancestors = context_.routes().AncestorsOf(self);
   std::erase_if(ancestors, [&](const Address& ancestor) { return context_.peers.IsSilent(ancestor); });
   if (!ancestors.empty()) {
-    if (asked_ != ancestors.front()) Ask(ancestors.front());
+    Ask(ancestors.front());
   } else if (is_made && context_.routes().TakesPart(self) && !std::exchange(went_to_source_, true)) {
     hooks_.go_to_source();
   }
 }
 
 void Relay::Ask(const Address& ancestor) {
-  asked_ = ancestor;
+  const auto [asking, is_new] = asking_.try_emplace(ancestor, context_.runtime);
+  if (!is_new) return;
   question_.set_piece(pieces_.size());
-  context_.calls.Ask(asking_.emplace(context_.runtime), ancestor, question_,
-                     [this](std::optional<Reply> reply) {
-                       const Address giver = std::exchange(asked_, {});
-                       if (!reply || whole_) return;
-                       if (std::exchange(hash_, reply->edition) != reply->edition && !pieces_.empty()) {
-                         pieces_.clear();
-                         return Ask(giver);
-                       }
-                       pieces_.push_back(std::move(reply->rows));
-                       AnswerWaiting();
-                       if (BytesIn(*pieces_.back()).size() == kPieceBytes) return Ask(giver);
-                       std::string bytes;
-                       for (const Batch& piece : pieces_) bytes += BytesIn(*piece);
-                       Have(RowsOfBytes(std::move(bytes)));
-                     });
+  context_.calls.Ask(asking->second, ancestor, question_,
+                     std::bind_front(&Relay::Take, this, ancestor, pieces_.size()),
+                     {.waits = [] { return true; }});
+}
+
+void Relay::Take(const Address& giver, size_t piece, std::optional<Reply> reply) {
+  asking_.erase(giver);
+  if (!reply || piece != pieces_.size()) return;
+  if (std::exchange(hash_, reply->edition) != reply->edition && !pieces_.empty()) {
+    pieces_.clear();
+    return Ask(giver);
+  }
+  pieces_.push_back(std::move(reply->rows));
+  AnswerWaiting();
+  if (BytesIn(*pieces_.back()).size() == kPieceBytes) return Ask(giver);
+  std::string bytes;
+  for (const Batch& each : pieces_) bytes += BytesIn(*each);
+  Have(RowsOfBytes(std::move(bytes)));
 }
 
 }  // namespace nearjoin

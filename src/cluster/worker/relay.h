@@ -2,9 +2,11 @@
 //
 // It travels in pieces, which are passed on as they come. Only the roots go to its source. A worker passes
 // over an ancestor that is silent, but not one that is slow, or a slow source would get ever more callers.
+// The question to the silent one stays open, and the first answer counts.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +34,7 @@ class Relay {
 
  private:
   void Ask(const Address& ancestor);
+  void Take(const Address& giver, size_t piece, std::optional<Reply> reply);
   void AnswerWaiting();
 
   JobContext& context_;
@@ -42,8 +45,7 @@ class Relay {
   std::vector<Batch> pieces_;  // Until it is whole.
   std::vector<std::pair<Caller, uint32_t>> waiting_;
   bool went_to_source_ = false;
-  Address asked_;
-  std::optional<Scope> asking_;
+  std::map<Address, Scope> asking_;  // At most one question for each ancestor.
 };
 
 }  // namespace nearjoin

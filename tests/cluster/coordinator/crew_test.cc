@@ -483,6 +483,17 @@ TEST_F(CrewTest, NobodySitsOutForLinksThatAreCongestedNowAndThen) {
   }
 }
 
+TEST_F(CrewTest, UnderCongestionOnlyALinkThatStaysBrokenCounts) {
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_late_peer_seconds(3);
+  says["a"].clear_late_peer_seconds();
+  for (const char* peer : {"b", "c", "d"}) {
+    says["a"].add_unreachable(peer);
+    says[peer].add_unreachable("a");
+  }
+  for (int now = 1; now < 20; ++now) ASSERT_THAT(MembersAt(now), SizeIs(4));
+  EXPECT_THAT(MembersAt(21), ElementsAre("b", "c", "d"));
+}
+
 TEST_F(CrewTest, ASlowScratchIsAWorkersOwnOnlyIfTheOthersAreFarQuicker) {
   for (Heartbeat& heartbeat : says | std::views::values) {
     heartbeat.mutable_scratch()->set_measure(1);

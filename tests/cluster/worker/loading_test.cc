@@ -118,5 +118,26 @@ TEST_F(LoadingTest, KeptStripesOfOtherListsAreLoadedAgainWhateverTheirName) {
             plan.chunks_size());
 }
 
+TEST_F(LoadingTest, ALinkThatStallsCarriesEachChunkOnce) {
+  holders = {};
+  RunThrough(Step::TALLY_BASE);
+  holders = {"a"};
+  Order("owner");
+  Order("a");
+  const auto asks_for_rows = [&](const Letter& letter) {
+    return letter.message.peer().question().products().step() == reading;
+  };
+  for (int tick = 0; std::ranges::none_of(mail, asks_for_rows); Wait(0.1)) {
+    ASSERT_LT(++tick, 100);
+    DeliverAll();
+  }
+  answers_pings = false;
+  Wait(10);
+  answers_pings = true;
+  Exchange();
+  EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), ElementsAre(0, 1));
+  EXPECT_EQ(fetched["a"].size(), plan.chunks_size());
+}
+
 }  // namespace
 }  // namespace nearjoin

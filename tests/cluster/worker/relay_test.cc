@@ -63,6 +63,10 @@ class RelayTest : public testing::Test {
     sender.Settle();
     auto sent = sender.TakeSent();
     for (auto& [to, message] : sent) {
+      if (stalled.contains(std::minmax(to, sender.address()))) {
+        held.emplace_back(&sender, to, message);
+        continue;
+      }
       if (silent.contains(to) || silent.contains(sender.address()) ||
           broken.contains(std::minmax(to, sender.address())))
         continue;
@@ -73,6 +77,7 @@ class RelayTest : public testing::Test {
       if (message.has_routes()) context.peers.route_log().Receive(sender.address(), message.routes());
       if (peer.has_answer()) context.calls.OnAnswer(sender.address(), peer.answer());
       if (!peer.has_question()) continue;
+      ++questions[{sender.address(), to}];
       const Caller caller = context.calls.OnQuestion(sender.address(), peer.question());
       peer.question().meant_for().empty() ? relay.OnQuestion(caller, peer.question().piece())
                                           : context.calls.PassOn(caller, peer.question());
@@ -106,6 +111,9 @@ class RelayTest : public testing::Test {
   std::map<Address, Member> members;
   std::set<Address> silent;
   std::set<std::pair<Address, Address>> broken;
+  std::set<std::pair<Address, Address>> stalled;  // These links lose nothing.
+  std::vector<std::tuple<ScriptedRuntime*, Address, Message>> held;
+  std::map<std::pair<Address, Address>, int> questions;
   std::string thing;
   double source_seconds = 0;
   std::vector<Address> went_to_source;
@@ -143,7 +151,7 @@ TEST_F(RelayTest, OnlyASmallQuestionGoesRoundABrokenLink) {
     const auto on_reply = [&, is_small](const std::optional<Reply>& reply) {
       if (reply && thing.starts_with(BytesIn(*reply->rows))) answered.push_back(is_small);
     };
-    asker.context.calls.Ask(scope, "w29", {}, on_reply, is_small);
+    asker.context.calls.Ask(scope, "w29", {}, on_reply, {.detours = is_small});
   }
   Wait(2.5);
   EXPECT_THAT(answered, ElementsAre(true));
@@ -154,6 +162,21 @@ TEST_F(RelayTest, ASlowSourceGetsNoMoreCallers) {
   Wait(31);
   EXPECT_THAT(Those([&](const Member& member) { return member.arrived == thing; }), SizeIs(30));
   EXPECT_THAT(went_to_source, SizeIs(4));
+}
+
+TEST_F(RelayTest, ALinkThatStallsAgainAndAgainCarriesEachPieceOnce) {
+  source_seconds = 30;
+  for (int stall = 0; stall < 4; ++stall) {
+    stalled = {{"w04", "w20"}};
+    Wait(5);
+    stalled.clear();
+    for (const auto& [sender, to, message] : std::exchange(held, {})) sender->Send(to, message);
+    Wait(0.3);
+  }
+  EXPECT_EQ(questions.at({"w20", "w04"}), 1);
+  EXPECT_EQ(questions.at({"w20", "w00"}), 1);
+  Wait(10);
+  EXPECT_TRUE(members.at("w20").arrived == thing);
 }
 
 TEST_F(RelayTest, PiecesOfTwoSourcesAreNotJoined) {

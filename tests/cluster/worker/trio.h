@@ -149,6 +149,7 @@ class Trio : public testing::Test {
   std::vector<Address> sources;  // Of the holdings in the next orders.
   uint32_t store_permits = 1;
   bool loses_blocks = false;
+  bool answers_pings = true;
   std::vector<Letter> mail;
 
  private:
@@ -196,7 +197,7 @@ class Trio : public testing::Test {
         if (message.has_heartbeat()) {
           actor.latest = message.heartbeat();
         } else if (message.has_ping()) {
-          actor.runtime.Hear(to);
+          if (answers_pings) actor.runtime.Hear(to);
         } else {
           (message.has_peer() && to != from ? mail : at_once).push_back({from, to, std::move(message)});
         }
