@@ -5,7 +5,6 @@ Independent tests and the simulator gave these. None has been shown twice on the
 **Endings and records**
 
 - A share that is away for just the two looks around a withdrawal may have a published job end as failed.
-- Seeds 55764 and 91662, both with a slow store, do not end in time.
 
 **Inputs and results**
 

@@ -19,7 +19,7 @@ These are the simulator's fault. It speeds up a seed whose tuning forces very mu
 **Fix.** `tests/sim/forced_work.cc` counts all four, from the seed's draws alone. Long tiles stay wherever they fit: only the mean within one plan is capped.
 The last column is of 2475b0b with this change, and the two to `Crew` in [rare seeds](rare-seeds.md).
 
-**What was not done.** A least size of chunks would spare a small base its repeated reads, but would leave the simulator's tables with one or two chunks.
+**Seed 16011** was the product's fault after all. It was [fixed there](small-base-was-read-for-each-row.md), and the store is no longer sped up.
 
 **Tests.** `OnlyWorkThatNoSchedulerCouldDoInTimeIsSpedUp` and `ALaterJobsLargerPredictionsDoNotPassTheCapOnTiles`.
 

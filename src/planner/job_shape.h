@@ -31,6 +31,7 @@ struct JobShape {
   uint64_t plan_bytes = 0;         // See BytesOfPlan.
   uint64_t decoding_bytes = 0;     // For a read of each table at once, if their pages are huge.
   uint64_t column_page_bytes = 0;  // For a page of either table's ids or other columns, if it is huge.
+  double uncut_base_rows = 0;      // Between two places where a read can end cheaply, on average.
   bool filters_large_query_pages = false;  // Each read then loads a page, however few rows it has.
   bool filters_large_base_pages = false;
   bool carries_base_columns = false;

@@ -152,6 +152,11 @@ JobShape ShapeOf(const Plan& plan) {
   const auto filters_large_pages = [](const Snapshot& table) {
     return table.filters_rows() && table.column_page_bytes() > 0;
   };
+  const auto uncut_rows = [](const Snapshot& table) {
+    double pieces = 0;
+    for (const DataFile& file : table.files()) pieces += 1 + file.cuts_size();
+    return pieces > 0 ? static_cast<double>(table.rows()) / pieces : 0;
+  };
   const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
   // The rows that a narrower filter passes may all lie in a few of the index's chunks.
   const JobShape shape{
@@ -166,6 +171,7 @@ JobShape ShapeOf(const Plan& plan) {
       .plan_bytes = BytesOfPlan(plan),
       .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
       .column_page_bytes = std::max(plan.queries().column_page_bytes(), plan.base().column_page_bytes()),
+      .uncut_base_rows = uncut_rows(IndexOf(plan) != nullptr ? IndexOf(plan)->table() : plan.base()),
       .filters_large_query_pages = filters_large_pages(plan.queries()),
       .filters_large_base_pages = filters_large_pages(plan.base()),
       .carries_base_columns = !plan.spec().base().columns().empty(),

@@ -19,6 +19,7 @@ namespace {
 constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
 
 constexpr double kMinReadBytes = kMiB;
+constexpr double kMostChunksPerPage = 8;
 constexpr double kMaxReadBytes = 256 * kMiB;
 // Every reader is asked for a piece by every stripe or block, so rows that are exchanged come in large reads.
 constexpr double kMinExchangedReadBytes = 16 * kMiB;
@@ -120,7 +121,10 @@ struct Placer : MemoryBudget {
                                 : kMinReadBytes;
     // Several chunks each keep the readers even.
     const double share = shape.all_base_bytes() / readers / (layout.base_on_scratch() ? 8 : 1);
-    double rows = std::min(largest, std::max(smallest, share)) / shape.row_bytes();
+    // Each chunk reads all of a page that it has rows of.
+    const double page = std::min(kMinReadBytes, shape.uncut_base_rows * shape.row_bytes());
+    double rows =
+        std::min(largest, std::max({smallest, share, page / kMostChunksPerPage})) / shape.row_bytes();
     // Stripes of chunks are even only if each has several.
     if (!layout.exchanges_base() && layout.stripes() > 1)
       rows = std::min(rows, std::ceil(shape.base_rows / (4.0 * layout.stripes())));

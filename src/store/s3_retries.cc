@@ -4,18 +4,13 @@
 #include <random>
 #include <thread>
 
+#include "store/s3_pauses.h"
+
 namespace nearjoin {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Callers try again for as long as an outage lasts, so a few attempts are enough to smooth over single
-// faults.
-constexpr int kAttempts = 5;
-// But a caller starts its whole task anew, which costs a busy store more than one patient request does.
-constexpr int kAttemptsWhenSlowedDown = 12;
-constexpr auto kFirstPause = 100ms;
-constexpr auto kLongestPause = 6400ms;
 constexpr auto kLately = 30s;
 
 }  // namespace
@@ -26,9 +21,9 @@ bool Retries::PauseAfter(const S3Error& error, int failures) {
     last_overload_ = Clock::now();
   }
   if (!IsPassing(error) || deadline::IsGivenUp() ||
-      failures >= (IsSlowDown(error) ? kAttemptsWhenSlowedDown : kAttempts))
+      failures >= (IsSlowDown(error) ? kS3AttemptsWhenSlowedDown : kS3Attempts))
     return false;
-  const auto longest = std::min(kFirstPause * (1 << (failures - 1)), kLongestPause);
+  const std::chrono::duration<double> longest(LongestS3PauseSeconds(failures));
   std::random_device random;
   std::this_thread::sleep_for(longest * std::uniform_real_distribution()(random));
   return true;

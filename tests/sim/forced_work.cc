@@ -10,9 +10,7 @@ namespace {
 
 constexpr double kTileSeconds = 150;
 constexpr double kLinkSeconds = 50;  // On average. Some workers send twice as much, and all wait for them.
-constexpr double kStoreSeconds = 100;
 constexpr double kPieceBytes = 700;  // Besides its rows.
-constexpr double kMostChunksPerWorker = 64;
 
 double Survivors(size_t workers) { return static_cast<double>(DivideUp(3 * workers, 4)); }
 
@@ -40,7 +38,6 @@ void KeepTilesFeasible(Weather& weather, const std::deque<Job>& jobs, size_t wor
 
 void KeepTransfersFeasible(Weather& weather, const std::deque<Job>& jobs, size_t workers) {
   double shipped = 0;
-  double read = 0;
   for (const Job& job : jobs) {
     const Tuning& tuning = job.spec.tuning();
     const std::vector<Row> base = job.base.Rows();
@@ -53,14 +50,9 @@ void KeepTransfersFeasible(Weather& weather, const std::deque<Job>& jobs, size_t
     shipped +=
         rounds * std::max(tuning.copies(), 1U) *
         (StripesOf(tuning, workers) * 2 * static_cast<double>(workers) * kPieceBytes + rows * row_bytes);
-    // Each chunk reads its whole row group.
-    const double chunks = std::min(rows, kMostChunksPerWorker * static_cast<double>(workers));
-    read += chunks * row_bytes *
-            std::min<double>(job.base.row_group_rows, rows / static_cast<double>(job.base.files.size()));
   }
   weather.link_bytes_per_second =
       std::max(weather.link_bytes_per_second, kSlowLinkFactor * shipped / Survivors(workers) / kLinkSeconds);
-  weather.store_bytes_per_second = std::max(weather.store_bytes_per_second, read / kStoreSeconds);
 }
 
 }  // namespace nearjoin::sim

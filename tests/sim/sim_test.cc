@@ -78,7 +78,7 @@ TEST_F(Simulator, OnlyWorkThatNoSchedulerCouldDoInTimeIsSpedUp) {
   EXPECT_EQ(weather_for(forced), std::tuple(true, true, false));
   Job wide = plain;
   for (Row& row : wide.base.files.front()) row.vector.resize(128);
-  EXPECT_EQ(weather_for(wide), std::tuple(false, false, true));
+  EXPECT_EQ(weather_for(wide), std::tuple(false, false, false));
 }
 
 TEST_F(Simulator, ALaterJobsLargerPredictionsDoNotPassTheCapOnTiles) {

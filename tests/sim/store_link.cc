@@ -1,6 +1,7 @@
 #include "sim/store_link.h"
 
 #include "sim/process.h"
+#include "store/s3_pauses.h"
 #include "store/url.h"
 
 namespace nearjoin::sim {
@@ -86,12 +87,16 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
 
 void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link, double bytes) {
   const Weather& weather = world_.weather;
-  if (world_.store_requests >= weather.store_requests ||
-      (weather.throttles_writes && verb.starts_with("PUT"))) {
+  const bool is_throttled = weather.throttles_writes && verb.starts_with("PUT");
+  // A request that finds the store full is repeated as the real client repeats it.
+  for (int failures = 1; is_throttled || world_.store_requests >= weather.store_requests; ++failures) {
     ++times_overloaded_;
     ++world_.slow_downs;
     Travel(verb, url);
-    throw Error(ErrorKind::kUnavailable, std::format("the store answers \"slow down\" to {} {}", verb, url));
+    if (is_throttled || failures == kS3AttemptsWhenSlowedDown)
+      throw Error(ErrorKind::kUnavailable,
+                  std::format("the store answers \"slow down\" to {} {}", verb, url));
+    process_.Sleep(world_.dice.Real(0, LongestS3PauseSeconds(failures)));
   }
   if (Hash(url) % weather.shards == 0) {
     world_.slow_shard_bytes += bytes;
