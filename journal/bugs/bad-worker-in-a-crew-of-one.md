@@ -15,3 +15,6 @@ still count toward its verdict.
 
 **Cost.** A borrower that is itself at fault costs its lender the rows of up to three workers. In a fleet of nine or
 more, it then waits for its own turn before it fails.
+
+**Why that wait stays.** An error is the job's only once over a third of the fleet has met it, since fewer may all be bad. A worker serves one job at a time, so each of those
+would drop the long job's rows. Lifting `kMostUselessLoans` would let any faulty small job cost the long one a third of its work in memory, and a lower count would let a few bad workers fail a sound job.

@@ -18,13 +18,13 @@ def test_fewer_groups_than_k_keep_the_shuffle_small(nearjoin, start_cluster, tmp
     assert report["shuffled_candidates"] <= 12 * K * QUERIES
 
 
-@known_issue("a stripe of few chunks is no fair sample, so each visit may beat the floor", strict=False)
+@known_issue("the random order of one block's visits keeps the bound only on average", strict=False)
 def test_a_base_in_time_order_keeps_the_shuffle_small(nearjoin, tmp_path, trigger):
     with setting_up():
         random = np.random.default_rng(0)
-        old, new = random.normal(size=(2, 32))
-        base = np.linspace(old, new, 200_000) + random.normal(0, 0.2, (200_000, 32))
-        vectors = new + random.normal(0, 0.2, (QUERIES, 32)), base if trigger else random.permutation(base)
-        join = write_inputs(tmp_path, *map(make_table, vectors), row_group_size=1000)
-        reports = [nearjoin.json(*join, "-k", K, "--stripes", 180) for _ in range(3)]
-    assert max(report["shuffled_candidates"] for report in reports) <= 12 * K * QUERIES
+        old, new = random.normal(size=(2, 512))
+        queries, base = new + random.normal(0, 0.02, (600, 512)), np.linspace(old, new, 16_000)
+        vectors = queries, base if trigger else random.normal(size=base.shape)
+        join = [*write_inputs(tmp_path, *map(make_table, vectors), row_group_size=20), "-k", K]
+        reports = [nearjoin.json(*join, "--stripes", 180, "--stripe-by", "chunks") for _ in range(5)]
+    assert max(report["shuffled_candidates"] for report in reports) <= 12 * K * len(queries)

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/worker/spread_order.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -30,7 +31,12 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
                                 [&](const Holding& holding) { return holding.stripe() == held.first; });
   });
   StripesByNumber kept = std::exchange(kept_, {});
-  for (const Holding& holding : holdings) {
+  // They are visited as they become ready.
+  std::vector<std::reference_wrapper<const Holding>> spread(holdings.begin(), holdings.end());
+  if (!context_.layout().exchanges_base())
+    std::ranges::sort(spread, {},
+                      [](const Holding& holding) { return PlaceInSpreadOrder(holding.stripe()); });
+  for (const Holding& holding : spread) {
     loaders_.try_emplace(holding.stripe(), loading_, intake_, holding, std::move(kept[holding.stripe()]),
                          [this] {
                            // Tiles that waited for the stripe to be built were not running meanwhile.

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "cluster/worker/spread_order.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -15,6 +16,8 @@ constexpr double kMergeGrowth = 0.25;
 constexpr double kWorthwhileRows = 0.2;
 constexpr double kMostUnmergedRows = 2;
 constexpr double kWriteCost = 0.01;
+constexpr uint32_t kFewBlocks = 8;
+constexpr uint64_t kFewValues = 1 << 18;
 
 }  // namespace
 
@@ -72,17 +75,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 Future<Round> Owner::Travel() {
   std::vector<Visit>& visits = round_.visits;
   trail_->Begin(round_);
-  // The holders are visited in random order, so the stripes seen so far are a fair sample for the floors.
-  // This worker goes first.
-  const uint64_t seed = context_.runtime.Random();
-  std::map<uint32_t, std::pair<uint64_t, uint64_t>> places;
-  for (const Visit& visit : visits) {
-    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe);
-    const bool is_own = !holders.empty() && holders.front() == context_.runtime.address();
-    places[visit.stripe] = {is_own ? UINT64_MAX : Hash(holders.empty() ? Address() : holders.front(), seed),
-                            Hash(visit.stripe, seed)};
-  }
-  std::ranges::sort(visits, {}, [&](const Visit& visit) { return places.at(visit.stripe); });
+  ArrangeVisits();
 
   for (opened_ = merged_ = 0;;) {
     if (auto saved = trail_->CatchUp(round_)) {
@@ -115,18 +108,51 @@ Future<Round> Owner::Travel() {
   }
 }
 
+bool Owner::HasNoHome() const {
+  return round_.widens && !context_.plan().has_approx() && relay_.partition()->deal() == nullptr;
+}
+
+bool Owner::DecidesTheShuffle() const {
+  const Snapshot& queries = context_.plan().queries();
+  return HasNoHome() && StepAt(context_.plan(), task_.step).tasks() <= kFewBlocks &&
+         queries.rows() * queries.dims() <= kFewValues;
+}
+
+// The last goes first. The stripes seen so far must be a fair sample for the floors.
+void Owner::ArrangeVisits() {
+  const uint64_t seed = context_.runtime.Random();
+  if (DecidesTheShuffle()) {
+    std::ranges::sort(round_.visits, std::greater(), [&](const Visit& visit) {
+      return PlaceInSpreadOrder((visit.stripe + seed / 2) % context_.layout().stripes());
+    });
+    return;
+  }
+  // The holders are visited in random order, after this worker.
+  std::map<uint32_t, std::pair<uint64_t, uint64_t>> places;
+  for (const Visit& visit : round_.visits) {
+    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe);
+    const bool is_own = !holders.empty() && holders.front() == context_.runtime.address();
+    places[visit.stripe] = {is_own ? UINT64_MAX : Hash(holders.empty() ? Address() : holders.front(), seed),
+                            Hash(visit.stripe, seed)};
+  }
+  std::ranges::sort(round_.visits, {}, [&](const Visit& visit) { return places.at(visit.stripe); });
+}
+
 void Owner::OpenVisits() {
   const Layout& layout = context_.layout();
   const auto merged = static_cast<double>(merged_);
+  const double growth = DecidesTheShuffle() ? std::sqrt(layout.round_growth()) : layout.round_growth();
   const auto floors_allow_more = [&] {
     return !round_.widens ||
            static_cast<double>(opened_) <
-               std::max<double>(merged + round_.first_width,
-                                std::max(layout.round_growth(), round_.least_growth) * merged);
+               std::max<double>(merged + round_.first_width, std::max(growth, round_.least_growth) * merged);
   };
-  // Visits to stripes that are still loading go last, or they would take all the room.
+  // Visits to stripes that are still loading go last, or they would take all the room. But the stripes of
+  // chunks that load first are no fair sample, and only later blocks could make up for their low floors.
+  const bool keeps_order = HasNoHome() && StepAt(context_.plan(), task_.step).tasks() <=
+                                              layout.blocks_per_worker() * context_.routes().workers().size();
   const auto must_wait = [&](const Visit& visit) {
-    return context_.routes().unready().contains(visit.stripe);
+    return !keeps_order && context_.routes().unready().contains(visit.stripe);
   };
   while (!round_.visits.empty() && delivery_.HasRoom() && floors_allow_more()) {
     if (must_wait(round_.visits.back())) std::ranges::stable_partition(round_.visits, must_wait);
@@ -218,11 +244,15 @@ Future<Batch> Owner::FetchColumns(uint32_t stripe, std::vector<uint64_t> positio
   Question question;
   question.mutable_columns()->set_stripe(stripe);
   question.mutable_columns()->mutable_positions()->Assign(positions.begin(), positions.end());
+  const auto all_are_silent = [this, stripe] {
+    return std::ranges::all_of(context_.routes().HoldersOf(stripe),
+                               std::bind_front(&Peers::IsSilent, &context_.peers));
+  };
   for (size_t turn = 0;; co_await scope_.Sleep(kTickSeconds)) {
     const std::vector<Address> holders = PreferredHolders(context_, stripe);
     if (holders.empty()) continue;
     const auto reply = co_await scope_.Expect<std::optional<Reply>>([&](const auto& done) {
-      context_.calls.Ask(scope_, holders[turn++ % holders.size()], question, done);
+      context_.calls.Ask(scope_, holders[turn++ % holders.size()], question, done, {.waits = all_are_silent});
     });
     if (reply) co_return reply->rows;
   }

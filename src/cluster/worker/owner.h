@@ -38,6 +38,12 @@ class Owner {
   }
   // Gets all of `round_` answered, and returns the next.
   Future<Round> Travel();
+  // In this round of an exact join, only the order of the visits decides how soon the floors rise.
+  bool HasNoHome() const;
+  // And the job has too few blocks for their luck to even out, and so few queries that each stripe can get
+  // them anew.
+  bool DecidesTheShuffle() const;
+  void ArrangeVisits();
   void OpenVisits();
   bool ShouldMerge() const;
   // Writes slice by slice, with the carried columns that it fetches for the winners.

@@ -31,3 +31,13 @@ def test_with_keys_that_each_fill_many_stripes(nearjoin, cluster, tmp_path, pass
     # Rounds over 20 stripes bring back under 6 x k. All at once would bring up to 20, as timing allows.
     assert report["shuffled_candidates"] <= 8 * 10 * QUERIES
     assert read_rows(tmp_path / "out") == brute_force(*tables, 10, match_on=["country"])
+
+
+def test_with_a_small_batch_and_a_base_in_time_order(nearjoin, tmp_path):
+    random = np.random.default_rng(0)
+    old, new = random.normal(size=(2, 32))
+    vectors = new + random.normal(0, 0.02, (QUERIES, 32)), np.linspace(old, new, 80_000)
+    join = write_inputs(tmp_path, *map(make_table, vectors), row_group_size=100)
+    for _ in range(5):
+        report = nearjoin.json(*join, "-k", 10, "--stripes", 180, "--stripe-by", "chunks")
+        assert report["shuffled_candidates"] <= 12 * 10 * QUERIES
