@@ -41,6 +41,22 @@ std::string NormalizePath(const std::string& path) {
   return normal;
 }
 
+std::optional<fs::path> FollowFirstLink(const fs::path& path) {
+  fs::path followed;
+  bool has_link = false;
+  for (const fs::path& segment : path) {
+    followed /= segment;
+    std::error_code error;
+    if (!has_link && fs::is_symlink(followed, error)) {
+      followed = followed.parent_path() / fs::read_symlink(followed, error);
+      has_link = true;
+    }
+    ThrowIfPassing(path, error);
+    if (error) return std::nullopt;
+  }
+  return has_link ? std::optional(followed) : std::nullopt;
+}
+
 std::string NormalizeS3(const std::string& location) {
   const std::string bucket = location.substr(0, location.find('/'));
   const auto is_allowed = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '.' || c == '_'; };
@@ -68,6 +84,17 @@ std::string FollowLinks(const std::string& url) {
     std::string real = fs::weakly_canonical(url, error);
     ThrowIfPassing(url, error);
     return real;
+  });
+}
+
+std::vector<std::string> PathsAlongLinks(const std::string& url) {
+  if (IsS3(url)) return {};
+  return WithDeadline(url, [url] {
+    constexpr size_t kMostLinks = 40;  // As in Linux.
+    std::vector<std::string> paths;
+    for (auto path = FollowFirstLink(url); path && paths.size() < kMostLinks; path = FollowFirstLink(*path))
+      paths.push_back(NormalizePath(*path));
+    return paths;
   });
 }
 

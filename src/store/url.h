@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace nearjoin {
 
@@ -18,6 +19,8 @@ bool IsWithin(std::string_view url, std::string_view folder);
 
 // Where `url` leads by way of symbolic links. Empty if the path cannot be followed. A passing fault throws.
 std::string FollowLinks(const std::string& url);
+// Each path that `url` becomes on that way, as one link after another is followed.
+std::vector<std::string> PathsAlongLinks(const std::string& url);
 
 struct DiskRoom {
   uint64_t capacity;

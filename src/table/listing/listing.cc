@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <mutex>
 #include <ranges>
 #include <set>
 #include <span>
@@ -197,18 +198,28 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
     if (!is_hidden_file) {
       check(found[i].root);
       check(real_root);
+      if (real_root != found[i].root) std::ranges::for_each(PathsAlongLinks(found[i].root), check);
     }
     const std::vector<ObjectInfo>& files = found[i].files;
     std::vector<std::string> real(files.size());
+    std::mutex mutex;
+    std::set<std::string> linked_folders;  // A chain of links may lead into a table, and out again.
     pool.ParallelFor(files.size(), [&](size_t file) {
-      real[file] = FollowLinks(files[file].url);
+      const std::string& url = files[file].url;
+      real[file] = FollowLinks(url);
       room.Add(real[file]);
+      if (real[file].empty() || real[file] == real_root + url.substr(found[i].root.size())) return;
+      std::vector<std::string> paths = PathsAlongLinks(url);
+      paths.push_back(real[file]);
+      const std::scoped_lock lock(mutex);
+      for (const std::string& path : paths) {
+        if (!IsHidden(NameOf(path))) linked_folders.insert(FolderOf(path));
+      }
     });
-    for (size_t file = 0; file < files.size(); ++file) {
-      const bool is_linked = real[file] != real_root + files[file].url.substr(found[i].root.size());
-      if (is_linked && !real[file].empty() && !IsHidden(NameOf(real[file]))) check(FolderOf(real[file]));
+    std::ranges::for_each(linked_folders, check);
+    for (const ObjectInfo& file : files) {
       // A listing does not show a log behind a link that it cannot follow.
-      if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(files[file].url));
+      if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(file.url));
     }
     RequireOutsideManagedTables(store, urls[i], folders, files.empty() ? urls[i] : files[0].url, pool);
     if (!folders.empty()) RequireNoDeniedLog(store, urls[i], found[i].root, files);

@@ -182,3 +182,18 @@ def test_a_served_share_may_come_late_and_have_hidden_links(nearjoin, start_clus
     (tmp_path / "items/_logs").symlink_to(tmp_path)
     nearjoin.run(*join, tmp_path / "items", "--cluster", cluster.file)
     assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
+
+
+def test_a_chain_of_links_leads_through_no_delta_table(nearjoin, join, tmp_path):
+    write_deltalake(tmp_path / "items", BASE, partition_by="shop")
+    (file,) = (tmp_path / "items/shop=1").rename(tmp_path / "cold").iterdir()
+    (tmp_path / "items/shop=1").symlink_to("../cold")
+    for name, target in {"to_folder": "shop=1/", "to_file": f"shop=1/{file.name}"}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "link").symlink_to(f"../items/{target}")
+        for base in (tmp_path / name, tmp_path / name / "link", tmp_path / name / "*"):
+            assert f"the Delta table {tmp_path / 'items'}," in nearjoin.run(*join, base, code=INPUT).stderr
+    pq.write_to_dataset(BASE, tmp_path / "plain")
+    (tmp_path / "beside").symlink_to("items/shop=1/../plain")
+    nearjoin.run(*join, tmp_path / "beside")
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
