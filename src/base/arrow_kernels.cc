@@ -186,6 +186,13 @@ arrow::Result<DataPtr> CastUnsliced(const DataPtr& data, const TypePtr& type, co
     return nulls->data();
   }
   if (arrow::is_string(from) && arrow::is_time(type->id())) return ParseTimes(data, type);
+  // Arrow cuts the integer's bounds down to the decimal's width.
+  if ((from == Type::DECIMAL32 || from == Type::DECIMAL64) && arrow::is_integer(type->id())) {
+    const auto& own = static_cast<const arrow::DecimalType&>(*data->type);
+    ARROW_ASSIGN_OR_RAISE(const DataPtr wide,
+                          CastUnsliced(data, arrow::decimal128(own.precision(), own.scale()), options));
+    return CastUnsliced(wide, type, options);
+  }
   if (from == Type::STRUCT && type->id() == Type::STRUCT) return CastStruct(*data, type, false, options);
   if (arrow::is_list_like(from) && arrow::is_list_like(type->id())) return CastLists(*data, type, options);
   ARROW_ASSIGN_OR_RAISE(const arrow::Datum cast, arrow::compute::Cast(data, type, options, Counted()));

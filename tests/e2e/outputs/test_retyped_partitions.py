@@ -384,3 +384,13 @@ def test_later_numbers_are_converted_only_if_they_fit(nearjoin, night, tmp_path,
             "cannot write column 'query_value'" in nearjoin.run(*night(3, value=[misfit]), code=INPUT).stderr
         )
     assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist()[1:] == [fitting, None]
+
+
+def test_a_narrow_decimal_goes_into_wider_integers(nearjoin, night, tmp_path):
+    def narrow(text):
+        return pa.array([Decimal(text)], pa.decimal32(9, 1))
+
+    nearjoin.run(*night(1, value=[1]))
+    nearjoin.run(*night(2, value=narrow("-3.0")))
+    assert "cannot write column" in nearjoin.run(*night(3, value=narrow("3.5")), code=INPUT).stderr
+    assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == [1, -3]
