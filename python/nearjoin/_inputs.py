@@ -1,6 +1,7 @@
 """Finds, for each of the caller's tables, a place where the program can read it."""
 
 import itertools
+import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -55,6 +56,7 @@ TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Se
 TABLES = ("queries", "base", "exclude")
 
 PAIR_COLUMNS = ("query_id", "base_id")
+QUOTED_OR_BRACKET = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|([()])""")
 
 
 class HandedOver(NamedTuple):
@@ -131,6 +133,8 @@ def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[st
                 f"for the table's, pass the scan's filter as {prefix}where",
             )
         own = arguments.get(prefix + "where")
+        if own is not None and _closes_unopened_bracket(own):
+            raise UsageError(f"{prefix}where closes a bracket that it has not opened")
         located["where"] = scan.condition if own is None else f"({scan.condition}) AND ({own})"
     for option, column in scan.unselected.items() if name in PREFIXES else ():
         if not (arguments.get(option) or arguments.get(prefix + option)):
@@ -140,6 +144,11 @@ def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[st
             )
     options = {prefix + option: value for option, value in located.items()}
     return {name: scan.place, **options}, scan.has_files_on_s3
+
+
+def _closes_unopened_bracket(condition: str) -> bool:
+    steps = (1 if bracket == "(" else -1 for bracket in QUOTED_OR_BRACKET.findall(condition) if bracket)
+    return -1 in itertools.accumulate(steps)
 
 
 def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, object]:

@@ -216,6 +216,8 @@ void RequireMeantForS3(const std::string& endpoint, const std::string& path, con
 }  // namespace
 
 std::string FindS3Endpoint(const std::string& profile) {
+  // Python sets it for an Iceberg table. No AWS setting makes PyIceberg ignore a catalog's endpoint.
+  if (std::string own = Aws::Environment::GetEnv("NEARJOIN_CATALOG_ENDPOINT"); !own.empty()) return own;
   std::string endpoint = Aws::Config::EndpointResolver::EndpointSource("s3", profile);
   const auto is_set = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
   if (is_set("AWS_ENDPOINT_URL") || is_set("AWS_ENDPOINT_URL_S3") ||

@@ -75,10 +75,12 @@ def deletion_vectors(table, positions_of_file):
 
 
 def commit(table, entries, version=2):
-    """Gives the table, which has no partitions, after a snapshot that adds a manifest of these entries."""
+    """Gives the table after a snapshot that adds a manifest of these entries."""
     parent, number = table.current_snapshot(), table.metadata.last_sequence_number + 1
     files = [table.io.new_output(f"{table.location()}/metadata/{uuid.uuid4()}.avro") for _ in range(2)]
-    with AvroOutputFile(files[0], manifest.MANIFEST_ENTRY_SCHEMAS[version], "manifest_entry") as sink:
+    file_type = manifest.data_file_with_partition(table.spec().partition_type(table.schema()), version)
+    schema = manifest.manifest_entry_schema_with_data_file(version, file_type)
+    with AvroOutputFile(files[0], schema, "manifest_entry") as sink:
         for entry in entries:
             file = manifest.DataFile.from_args(
                 version, **{"content": POSITIONS, "partition": Record()} | entry
@@ -90,7 +92,7 @@ def commit(table, entries, version=2):
     added = manifest.ManifestFile.from_args(
         manifest_path=files[0].location,
         manifest_length=len(files[0]),
-        partition_spec_id=0,
+        partition_spec_id=table.spec().spec_id,
         content=min(entries[0].get("content", POSITIONS), 1),
         **dict.fromkeys(["sequence_number", "min_sequence_number", "added_snapshot_id"], number),
         **dict.fromkeys(counts, 1),

@@ -624,3 +624,42 @@ def test_a_filter_does_not_hide_an_equality_delete(tmp_path):
     table = commit(table, [write(table, "parquet", b"rows") | {"record_count": 1} | entry])
     with pytest.raises(nearjoin.InputError, match="equality deletes"):
         nearjoin.join(QUERIES, table.scan("shop < 2"))
+
+
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)
+def test_position_deletes_in_a_partition_of_nan(tmp_path, kind):
+    table = new_table(tmp_path, ROWS.schema.append(pa.field("part", kind)))
+    table.update_spec().add_identity("part").commit()
+    pq.write_table(ROWS, sink := pa.BufferOutputStream())
+    entry, partition = write(table, "parquet", sink.getvalue()), {"partition": Record(np.nan)}
+    file = DataFile.from_args(content=0, record_count=len(ROWS), **entry, **partition)
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as change:
+        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with change.update_snapshot().fast_append() as snapshot:
+            snapshot.append_data_file(file)
+    deletes = position_deletes(table, [(file.file_path, row) for row in range(100)])
+    assert_reads(commit(table, [deletes | partition]), ids(IDS >= 100))
+
+
+def test_no_filter_escapes_that_of_a_scan(tmp_path):
+    rows = ROWS.append_column(")", pa.array(["a"] * len(ROWS)))
+    (table := new_table(tmp_path, rows.schema)).append(rows)
+    scan = table.scan("shop = 1")
+    for where in ("id < 0) OR (id >= 0", """")" = '(') OR (id >= 0""", "id >= 0 --"):
+        with pytest.raises(nearjoin.UsageError, match="bracket"):
+            nearjoin.join(QUERIES, scan, base_where=where)
+    assert_reads(scan, ids(IDS % 3 == 1), base_where="""(")" != 'it'')s') AND `)` = 'a'""")
+
+
+@pytest.mark.parametrize("place", ["variable", "file"])
+def test_a_catalogs_endpoint_is_never_ignored(tmp_path, minio, monkeypatch, place):
+    table = new_table(tmp_path, ROWS.schema, **on_minio(minio))
+    (config := tmp_path / "config").write_text("[default]\nignore_configured_endpoint_urls = true\n")
+    settings = {
+        "variable": ("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true"),
+        "file": ("AWS_CONFIG_FILE", str(config)),
+    }
+    monkeypatch.setenv(*settings[place])
+    # This sends no request.
+    assert run(["s3-settings"], {"environment": s3_environment([table])})["endpoint"] == minio.endpoint

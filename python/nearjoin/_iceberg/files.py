@@ -1,6 +1,6 @@
 """The data files of a scan, each with what deletes rows from it. Only manifests are read."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from pyiceberg import manifest as manifests
@@ -11,7 +11,7 @@ from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.utils.concurrent import ExecutorFactory
 
 from nearjoin._errors import InputError
-from nearjoin._iceberg.floats import filter_for_files, restore_doubles
+from nearjoin._iceberg.floats import equate_nans, filter_for_files, restore_doubles
 from nearjoin._iceberg.places import COPY_HINT, lacks_snapshots
 from nearjoin._storage import store_error
 
@@ -84,6 +84,12 @@ def _encrypted(name: str) -> InputError:
 
 
 class _Planner(ManifestGroupPlanner):
+    def plan_manifest_entries(self, manifests: Iterable[Any]) -> Iterator[list[Any]]:
+        for entries in super().plan_manifest_entries(manifests):
+            for entry in entries:
+                equate_nans(entry.data_file.partition)
+            yield entries
+
     def _build_metrics_evaluator(self) -> Callable[[Any], bool]:
         """A delete file's statistics are not those of the rows that it deletes."""
         may_match = super()._build_metrics_evaluator()

@@ -1,5 +1,6 @@
 """PyIceberg rounds a manifest's doubles to single precision, and compares a float's bounds with a double."""
 
+import math
 import struct
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -24,6 +25,13 @@ def filter_for_files(scan: Any) -> Any:
         return ex.AlwaysTrue() if isinstance(kind, FloatType | DoubleType) else test
 
     return widened(rewrite_not(scan.row_filter))
+
+
+def equate_nans(partition: Any) -> None:
+    """Deletes are matched to their files by partition, and a NaN there equals only the very same object."""
+    for position in range(len(partition)):
+        if isinstance(partition[position], float) and math.isnan(partition[position]):
+            partition[position] = math.nan
 
 
 def restore_doubles(files: Iterable[Any], scan: Any, snapshots: Iterable[Any]) -> None:

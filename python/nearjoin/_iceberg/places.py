@@ -24,6 +24,8 @@ S3_VARIABLES = {
     "secret-access-key": "AWS_SECRET_ACCESS_KEY",
     "session-token": "AWS_SESSION_TOKEN",
 }
+# The program prefers each of these variables to the usual one, which the caller's settings can void.
+OVERRULING = {"NEARJOIN_CATALOG_ENDPOINT": "AWS_ENDPOINT_URL_S3", "AWS_DEFAULT_PROFILE": "AWS_PROFILE"}
 FOLDER_SUFFIX = ".nearjoin-iceberg"  # By this the program knows the folder in which it writes for a table.
 
 
@@ -97,5 +99,6 @@ def _variables(properties: Mapping[str, str]) -> dict[str, str]:
         for key, variable in S3_VARIABLES.items()
         if (value := properties.get(f"s3.{key}") or properties.get(f"client.{key}"))
     }
+    found |= {first: found[second] for first, second in OVERRULING.items() if second in found}
     # A token of other keys would spoil these.
     return {"AWS_SESSION_TOKEN": ""} | found if "AWS_ACCESS_KEY_ID" in found else found
