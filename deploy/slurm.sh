@@ -54,6 +54,11 @@ fi
 
 for node in $(scontrol show hostnames "$SLURM_JOB_NODELIST"); do keep_running worker_on "$node" & done
 
+if [[ " $*" == *" --min-workers"[\ =]* ]]; then
+  "${join[@]}"
+  exit
+fi
+
 # Nodes that are lost at the start must not hold up the job, so it waits for ever fewer.
 wanted=$((SLURM_JOB_NUM_NODES - SLURM_JOB_NUM_NODES / 4))
 while sleep 15; do

@@ -4,7 +4,7 @@ import ipaddress
 import os
 import socket
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -46,9 +46,10 @@ class Post(Thread):
         role: str,
         options: Mapping[str, object],
         port: int = 0,
+        scratch: Sequence[str] = (),
     ) -> None:
         super().__init__(daemon=True)
-        self._ticket = partial(lines.ticket, [role, *as_arguments(options)], port)
+        self._ticket = partial(lines.ticket, [role, *as_arguments(options)], port, scratch)
         self._closing = closing
         self._launch = launch
         self.role = role
@@ -101,10 +102,12 @@ def borrow(
 
         here = partial(keep, arguments=[], log=lambda text: LOGGER.debug("%s", text.rstrip()))
         of_coordinator = {"serve": served, "state": state, "expect_workers": workers, "page": f"{host}:0"}
-        of_worker = {name: options.get(name) for name in ("scratch", "scratch_size")}
-        of_worker |= {"serve": served, "cluster": address}
+        of_worker = {"serve": served, "cluster": address, "scratch_size": options.get("scratch_size")}
+        # A relative path may be meant for the task's folder, or for the caller's.
+        place = options.get("scratch")
+        scratch = [] if place is None else [os.fspath(place), *_absolute(place)]
         posts.append(Post(lines, closing, here, "coordinator", of_coordinator, port))
-        posts += (Post(lines, closing, launch, "worker", of_worker) for _ in range(workers))
+        posts += (Post(lines, closing, launch, "worker", of_worker, scratch=scratch) for _ in range(workers))
         for post in posts:
             post.start()
         cluster, timeout = private / "client.json", options.get("timeout")

@@ -5,7 +5,7 @@ import secrets
 import socket
 import socketserver
 import ssl
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Condition, Thread
@@ -38,11 +38,12 @@ class Lines(socketserver.ThreadingTCPServer):
         Thread(target=self.serve_forever, args=[0.1], daemon=True).start()
 
     @contextmanager
-    def ticket(self, arguments: list[str], port: int) -> Iterator[Ticket]:
-        """For one node, which lives no longer than the block."""
+    def ticket(self, arguments: list[str], port: int, scratch: Sequence[str] = ()) -> Iterator[Ticket]:
+        """For one node, which lives no longer than the block. It takes the first `scratch` that it finds."""
         token = secrets.token_bytes(TOKEN_BYTES)
         self._valid.add(token)
-        self._unused[token] = json.dumps({"keys": self._keys, "arguments": arguments, "port": port})
+        order = {"keys": self._keys, "arguments": arguments, "port": port, "scratch": scratch}
+        self._unused[token] = json.dumps(order)
         try:
             yield Ticket(self._address, self._certificate, token)
         finally:

@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from nearjoin._errors import InputError
-from nearjoin._streams import is_instance
+from nearjoin._streams import is_instance, is_spark
 
 # By identity, since many tables have no hash.
 _TAKEN_FROM: WeakValueDictionary[int, Any] = WeakValueDictionary()
@@ -60,4 +60,4 @@ def _may_be_spent(table: Any) -> bool:
             table.to_table()
         except pa.ArrowInvalid:
             return True
-    return hasattr(type(table), "__arrow_c_stream__") and not isinstance(table, Sized)
+    return hasattr(type(table), "__arrow_c_stream__") and not (isinstance(table, Sized) or is_spark(table))

@@ -4,6 +4,7 @@ import os
 import re
 import sys
 from collections.abc import Collection, Iterable, Iterator
+from importlib import import_module
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any
@@ -34,6 +35,10 @@ POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
 def is_instance(table: object, module: str, kind: str) -> bool:
     """Imports nothing: whoever has such a table has imported its module."""
     return isinstance(table, getattr(sys.modules.get(module), kind, ()))
+
+
+def is_spark(table: object) -> bool:
+    return is_instance(table, "pyspark.sql", "DataFrame")
 
 
 def is_query(table: object) -> bool:
@@ -136,10 +141,21 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
         return _in_pieces(vectors.schema, vectors.to_batches())
     except OSError as error:
         raise ValueError(*error.args) from error
+    except AssertionError:
+        if not is_spark(table):
+            raise
+        return _scan_spark_with_times(table)
     return _in_pieces(reader.schema, reader)
 
 
-def _own_batches(reader: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+def _scan_spark_with_times(frame: Any) -> Iterator[pa.Table]:
+    """Spark's own stream, but with the time zone that its schema lacks."""
+    to_schema = import_module("pyspark.sql.pandas.types").to_arrow_schema
+    batches = import_module("pyspark.sql.interchange")._get_arrow_array_partition_stream(frame)
+    return _in_pieces(to_schema(frame.schema, timezone="UTC"), _own_batches(batches))
+
+
+def _own_batches(reader: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
     """Arrow's C stream would turn a generator's Ctrl-C into an error too."""
     try:
         yield from reader

@@ -45,6 +45,8 @@ def keep(ticket: Ticket, arguments: list[str], log: Callable[[str], object] | No
         order = json.loads(answer)
         # The address that reaches the caller is the one at which the other nodes can reach this one.
         listen = f"--listen={line.getsockname()[0]}:{order['port']}"
+        if scratch := order["scratch"]:
+            arguments = [*arguments, f"--scratch={next(filter(os.path.isdir, scratch), scratch[-1])}"]
         command = [str(program()), *order["arguments"], *arguments, listen, "--credentials=/dev/stdin"]
         with subprocess.Popen(
             ["/bin/sh", "-c", WHILE_CONNECTED, "nearjoin-guard", *command],

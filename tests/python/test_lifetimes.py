@@ -2,8 +2,10 @@
 
 import json
 import os
+import pickle
 import socket
 import subprocess
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -72,3 +74,22 @@ def test_records_disturb_no_table_and_stay_where_they_are(tmp_path, monkeypatch,
             node for node in set(psutil.Process().children()) - others if "coordinator" in node.cmdline()
         ).kill()
         assert_nearest(nearjoin.wait(job_id, cluster), QUERIES, QUERIES)
+
+
+@pytest.mark.parametrize("owner", ["caller", "task"])
+def test_a_relative_scratch_is_found_from_a_task_in_another_folder(tmp_path, monkeypatch, owner):
+    for folder in ("caller", "task", f"{owner}/spill"):
+        (tmp_path / folder).mkdir()
+    monkeypatch.chdir(tmp_path / "caller")
+    task = """
+import pickle, sys
+from nearjoin_engine.keeper import keep, share
+print(keep(pickle.load(sys.stdin.buffer), share(1, 2**30)))
+"""
+
+    def launch(ticket):
+        command = [sys.executable, "-c", task]
+        return subprocess.check_output(command, input=pickle.dumps(ticket), cwd=tmp_path / "task").decode()
+
+    with borrow("127.0.0.1", 1, launch, lambda: None, {"scratch": "spill"}) as cluster:
+        assert_nearest(nearjoin.join(QUERIES, BASE, cluster=cluster))

@@ -35,7 +35,7 @@ def sbatch(nearjoin, tmp_path):
                 process.kill()
         return not left
 
-    def start(up=1, lost=0, out="out", **variables):
+    def start(up=1, lost=0, out="out", options=(), **variables):
         wait_until(kill_all)
         env = {
             "PATH": f"{tmp_path}:{os.environ['PATH']}",
@@ -51,7 +51,7 @@ def sbatch(nearjoin, tmp_path):
         }
         nearjoin.run("generate", "--out", tmp_path / "data", "--query-rows", 5, "--base-rows", 50)
         tables = ["--queries", tmp_path / "data/queries", "--base", tmp_path / "data/base"]
-        command = [REPOSITORY / "deploy/slurm.sh", tmp_path, *tables, "--out", tmp_path / out]
+        command = [REPOSITORY / "deploy/slurm.sh", tmp_path, *tables, "--out", tmp_path / out, *options]
         return nearjoin.start(
             *command, program="bash", env=env | variables, stdout=None, stderr=None, start_new_session=True
         )
@@ -82,3 +82,9 @@ def test_a_job_with_a_used_number_does_not_run_the_earlier_ones_join(sbatch, tmp
     wait_until(lambda: any(tmp_path.glob("nearjoin-state/1*/queue/[!.]*")))
     assert sbatch(out="other", SLURM_MEM_PER_NODE="600").wait(60) == 0
     assert not any(tmp_path.glob("out/_delta_log/*.json"))
+
+
+@pytest.mark.parametrize("options", [["--min-workers", 2], ["--min-workers=1"]])
+def test_the_users_own_least_number_of_workers(sbatch, tmp_path, options):
+    assert sbatch(2, options=options, SLURM_MEM_PER_NODE="600").wait(60) == 0
+    assert DeltaTable(tmp_path / "out").version() == 0
