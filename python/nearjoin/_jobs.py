@@ -75,7 +75,8 @@ def join(
         if copies and options.get("job_id") is not None:  # A retry has the same rows in another folder.
             arguments |= {"copies_folder": folder.url(""), "copies_digest": folder.digest()}
         try:
-            report = run(["join", "-k", str(k)], arguments, progress, copies)
+            with folder.guard_writer() as held:
+                report = run(["join", "-k", str(k)], arguments, progress, copies, inherited=[held])
         except Error as error:
             if iceberg and error.job_id:
                 iceberg.tidy(for_iceberg["partition"])

@@ -33,8 +33,11 @@ def kept_from_forks(pipe: IO[bytes] | socket.socket) -> Iterator[None]:
 
 
 @contextmanager
-def if_python_ends(*command: str) -> Iterator[None]:
-    """Runs `command` if this process ends inside the block."""
+def if_python_ends(*command: str) -> Iterator[int]:
+    """Runs `command` if this process ends inside the block.
+
+    Gives a descriptor. The command also waits for the end of each child that inherits it.
+    """
     with subprocess.Popen(
         ["/bin/sh", "-c", WAIT_THEN_RUN, "nearjoin-guard", *command],
         stdin=subprocess.PIPE,
@@ -45,6 +48,6 @@ def if_python_ends(*command: str) -> Iterator[None]:
         assert guard.stdin is not None
         try:
             with kept_from_forks(guard.stdin):
-                yield
+                yield guard.stdin.fileno()
         finally:
             guard.kill()

@@ -24,6 +24,7 @@ from nearjoin._storage import S3_SCHEME, open_url, store_error
 KEPT_FILE_BYTES = 16 << 20
 MISREAD_SIGNS = re.compile(r"[%\\\x00-\x1f\x7f]")  # No spelling makes deltalake keep these in a path.
 LOG_FILE = re.compile(r"\d{20}\.(json|checkpoint\.[\w.-]+)")
+SIDECARS = "_sidecars"  # The folder with the parts of V2 checkpoints.
 
 Notes = Mapping[str, Any]
 """What a job records with its result, by the names in docs/formats.md."""
@@ -193,8 +194,16 @@ def _local_log(out: str, version: int) -> Iterator[str]:
     start = max((at for name, at in versions.items() if name.endswith(".checkpoint.parquet")), default=0)
     parent = "/tmp" if MISREAD_SIGNS.search(tempfile.gettempdir()) else None
     with tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder:
-        (log := Path(folder, "_delta_log")).mkdir()
-        for name in (name for name, at in versions.items() if at >= start):
+        Path(folder, "_delta_log", SIDECARS).mkdir(parents=True)
+
+        def copy(name: str) -> None:
             with filesystem.open_input_stream(f"{path}/_delta_log/{name}") as file:
-                (log / name).write_bytes(file.read())
+                Path(folder, "_delta_log", name).write_bytes(file.read())
+
+        for name in (name for name, at in versions.items() if at >= start):
+            copy(name)
+        if SIDECARS in names:
+            for sidecar in filesystem.get_file_info(fs.FileSelector(f"{path}/_delta_log/{SIDECARS}")):
+                with suppress(FileNotFoundError):  # An older checkpoint's may go at any time.
+                    copy(f"{SIDECARS}/{sidecar.base_name}")
         yield Path(folder).as_uri()

@@ -41,10 +41,11 @@ def run(
     progress: bool = False,
     copies: Mapping[str, str] | None = None,
     stdin: int = subprocess.DEVNULL,
+    inherited: Iterable[int] = (),
 ) -> Report:
     """`copies` has the caller's name for each file that stands in for a table.
 
-    The option `environment` has further variables for the program.
+    The option `environment` has further variables for the program. `inherited` are descriptors for it.
     """
     options = dict(options)
     variables: Any = options.pop("environment", {})
@@ -60,7 +61,7 @@ def run(
             stderr=subprocess.PIPE,
             errors="replace",
             env=environment,
-            pass_fds=files,
+            pass_fds=[*files, *inherited],
         )
         with process, ExitStack() as guards:
             try:

@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+import json
 import os
 import re
 import shutil
@@ -11,7 +12,7 @@ import tempfile
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import unquote, urlsplit
@@ -35,6 +36,7 @@ PASSING_FAULT = re.compile(
     r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
 )
 HAND_OVER_SUFFIX = ".nearjoin-hand-over"  # No late write of a node makes such a folder anew.
+REMOVE = ("rm", "-rf", "--")
 
 _REPORTED: set[str] = set()
 
@@ -54,11 +56,16 @@ def open_url(url: str) -> tuple[fs.FileSystem, str]:
 
 
 def s3_settings(bucket: str = "") -> dict[str, str | None]:
-    """Those that Arrow does not look up, as it does the keys and the usual region."""
-    found = run(["s3-settings"], {"bucket": bucket or None})
+    """Those that Arrow does not look up, as it does most keys and the usual region."""
+    source, sink = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)  # It keeps the keys off the disk.
+    with open(source, "rb") as pipe, open(sink, "wb"):
+        question = {"bucket": bucket or None, "keys_pipe": f"/dev/fd/{sink}"}
+        found = run(["s3-settings"], question, inherited=[sink])
+        keys = json.loads(pipe.read() or "{}")
     server = urlsplit(found["endpoint"] or "https://s3.amazonaws.com")
     uses_proxy = found["uses_proxy"] and not proxy_bypass(server.netloc)
     return {
+        **keys,
         "endpoint_override": found["endpoint"] or None,
         "tls_ca_file_path": found["ca_bundle"] or None,
         "region": found["region"] or None,
@@ -74,8 +81,8 @@ def store_error(action: str, error: OSError, job_id: str | None = None) -> Error
 
 @dataclass(frozen=True)
 class HandOverFolder:
-    filesystem: fs.FileSystem
     folder: str
+    removal: Sequence[str]  # The command.
     scheme: str = ""
 
     def url(self, name: str) -> str:
@@ -84,17 +91,20 @@ class HandOverFolder:
     @contextmanager
     def create(self, name: str) -> Iterator[pa.NativeFile]:
         path = f"{self.folder}/{name}"
-        with _upload(self.url(name)) if self.scheme else self.filesystem.open_output_stream(path) as sink:
+        with _upload(self, name) if self.scheme else fs.LocalFileSystem().open_output_stream(path) as sink:
             yield sink
+
+    def guard_writer(self) -> AbstractContextManager[int]:
+        """Gives a descriptor for the program. If that outlives Python, the folder goes again at its end."""
+        return if_python_ends(*self.removal)
 
     def digest(self) -> str:
         """Of the files that it holds, in the order of their names."""
         digest = hashlib.sha256()
+        filesystem, folder = open_url(self.scheme + self.folder)
         try:
-            for path in sorted(
-                file.path for file in self.filesystem.get_file_info(fs.FileSelector(self.folder))
-            ):
-                with self.filesystem.open_input_stream(path) as source:
+            for path in sorted(file.path for file in filesystem.get_file_info(fs.FileSelector(folder))):
+                with filesystem.open_input_stream(path) as source:
                     while block := source.read(16 << 20):
                         digest.update(block)
         except OSError as error:
@@ -117,13 +127,15 @@ class _Sender(io.RawIOBase):
 
 
 @contextmanager
-def _upload(url: str) -> Iterator[pa.NativeFile]:
+def _upload(folder: HandOverFolder, name: str) -> Iterator[pa.NativeFile]:
     """Through the program, which asks for any encryption. A socket can be ended while a fork holds it."""
+    url = folder.url(name)
     source, sink = socket.socketpair()
 
     def put() -> None:
         try:
-            run(["s3-put"], {"url": url}, stdin=source.fileno())
+            with folder.guard_writer() as held:
+                run(["s3-put"], {"url": url}, stdin=source.fileno(), inherited=[held])
         except Error as error:
             raise type(error)(f"Python cannot write {url}: {error.message}") from error
         finally:
@@ -209,17 +221,18 @@ def temporary_folder(
     """Below `parent`, or else in the system's place for temporary files."""
     place = None if parent is None else plain_url(parent)
     if place is None or not place.startswith(S3_SCHEME):
-        with private_folder(prefix, place, ["rm", "-rf", "--"], suffix) as folder:
+        with private_folder(prefix, place, REMOVE, suffix) as folder:
             if for_cluster and place is not None:  # It may run as another user of the parent's group.
                 with suppress(OSError):
                     os.chown(folder, -1, os.stat(place).st_gid)
                     os.chmod(folder, os.stat(place).st_mode & 0o2070 | 0o700)
-            yield HandOverFolder(fs.LocalFileSystem(), folder)
+            yield HandOverFolder(folder, [*REMOVE, folder])
         return
     url = f"{place.rstrip('/')}/{prefix}{uuid.uuid4().hex}"
-    bucket, folder = open_url(url)
+    s3_settings()  # It refuses any that are in doubt, before there is something to remove.
+    removal = [str(nearjoin_engine.program()), "s3-remove", f"--url={url}"]
     with (
-        if_python_ends(str(nearjoin_engine.program()), "s3-remove", f"--url={url}"),
+        if_python_ends(*removal),
         _removed_after(url, lambda: run(["s3-remove"], {"url": url, "spare": _reported_in(url)})),
     ):
-        yield HandOverFolder(bucket, folder, S3_SCHEME)
+        yield HandOverFolder(url.removeprefix(S3_SCHEME), removal, S3_SCHEME)

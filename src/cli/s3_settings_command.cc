@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "store/s3_settings.h"
@@ -5,8 +7,15 @@
 namespace nearjoin {
 namespace {
 
-void PrintS3Settings(std::string& bucket, Console& console) {
+struct S3Question {
+  std::string bucket;
+  std::string keys_pipe;
+};
+
+void PrintS3Settings(S3Question& question, Console& console) {
+  const auto& [bucket, keys_pipe] = question;
   const S3Settings settings = FindS3Settings();
+  if (!keys_pipe.empty()) std::ofstream(keys_pipe) << nlohmann::json(FindKeysThatArrowMisses(settings));
   console.Record({{"endpoint", settings.endpoint},
                   {"ca_bundle", settings.ca_bundle},
                   {"uses_proxy", settings.uses_proxy},
@@ -17,10 +26,11 @@ void PrintS3Settings(std::string& bucket, Console& console) {
 
 void AddS3SettingsCommand(CLI::App& app, Console& console) {
   // An empty group hides it from the help.
-  const auto [command, bucket] =
+  const auto [command, question] =
       AddCommand(app, "s3-settings", "Tell the Python client how to reach S3", console, PrintS3Settings);
   command.group("");
-  command.add_option("--bucket", bucket, "Ask the store for this bucket's region");
+  command.add_option("--bucket", question.bucket, "Ask the store for this bucket's region");
+  command.add_option("--keys-pipe", question.keys_pipe, "Write there any keys that Arrow would not find");
 }
 
 }  // namespace nearjoin

@@ -1,11 +1,15 @@
 #include "store/s3_keys.h"
 
+#include <absl/strings/ascii.h>
 #include <aws/core/auth/GeneralHTTPCredentialsProvider.h>
 #include <aws/core/auth/ProfileCredentialsProvider.h>
 #include <aws/core/auth/SSOCredentialsProvider.h>
 #include <aws/core/auth/STSCredentialsProvider.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/platform/Environment.h>
+
+#include "store/s3_client.h"
+#include "store/s3_settings.h"
 
 namespace nearjoin {
 namespace {
@@ -30,7 +34,36 @@ bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const std::string&
   return Is<Aws::Auth::GeneralHTTPCredentialsProvider>(source);  // The chain has one only for a container.
 }
 
+// The other AWS tools read these names in upper case too. Empty if the SDK overlooks none.
+Aws::Auth::AWSCredentials KeysInUpperCase(const std::string& profile) {
+  for (const auto& section :
+       {Aws::Config::GetCachedCredentialsProfile(profile), Aws::Config::GetCachedConfigProfile(profile)}) {
+    bool is_overlooked = false;
+    const auto value = [&](const std::string& name) {
+      const std::string upper = section.GetValue(absl::AsciiStrToUpper(name));
+      is_overlooked |= !upper.empty();
+      return upper.empty() ? section.GetValue(name) : upper;
+    };
+    Aws::Auth::AWSCredentials keys(value("aws_access_key_id"), value("aws_secret_access_key"),
+                                   value("aws_session_token"));
+    if (is_overlooked) return keys;
+  }
+  return {};
+}
+
 }  // namespace
+
+std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& settings) {
+  const std::string named = Aws::Environment::GetEnv("AWS_DEFAULT_PROFILE");
+  const std::string of_arrow = Aws::Environment::GetEnv("AWS_PROFILE");
+  const bool has_same_profile = named.empty() || named == (of_arrow.empty() ? "default" : of_arrow);
+  if (has_same_profile && KeysInUpperCase(Aws::Auth::GetConfigProfileName()).IsEmpty()) return {};
+  const Aws::Auth::AWSCredentials keys = S3Keys(S3Configuration(settings)).GetAWSCredentials();
+  if (keys.IsEmpty()) return {};
+  return {{"access_key", keys.GetAWSAccessKeyId()},
+          {"secret_key", keys.GetAWSSecretKey()},
+          {"session_token", keys.GetSessionToken()}};
+}
 
 // A node may start while its source is away. No later one stands in for that, and nor does anonymity.
 S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
@@ -39,6 +72,9 @@ S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
     sources_.push_back(source);
     names_a_source_ = IsNamed(*source, config.profileName);
     if (names_a_source_) break;
+    if (!Is<Aws::Auth::ProfileCredentialsProvider>(*source)) continue;
+    sources_.push_back(
+        std::make_shared<Aws::Auth::SimpleAWSCredentialsProvider>(KeysInUpperCase(config.profileName)));
   }
 }
 

@@ -1,6 +1,7 @@
 // Where S3 is and how to use it, by the standard AWS variables and files, and a few variables of nearjoin's.
 #pragma once
 
+#include <map>
 #include <string>
 
 namespace nearjoin {
@@ -18,6 +19,10 @@ struct S3Settings {
 
 // Sends no request. Throws kInput if it is in doubt which server is meant, or a setting makes no sense.
 S3Settings FindS3Settings();
+
+// The program's keys, by pyarrow's names, if Arrow would look for others. It knows neither
+// AWS_DEFAULT_PROFILE nor names in upper case. Otherwise it finds them itself, and so can renew them.
+std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& settings);
 
 // Asks the store once. Empty unless it names another region than that of the settings.
 std::string FindS3Region(const std::string& bucket);

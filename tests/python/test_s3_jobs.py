@@ -1,13 +1,17 @@
 import io
+import json
 import subprocess
 import sys
 from datetime import date
+from threading import Event
+from uuid import uuid4
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from harness import wait_until
+from harness import TIMEOUT_SECONDS, wait_until
 from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
@@ -241,3 +245,85 @@ def test_a_table_that_only_the_cluster_reads_is_not_taken_to_have_ids(server, mo
         assert_nearest(result, BASE[:9], allowed=~np.eye(9, len(BASE), dtype=bool))
         with pytest.raises(nearjoin.Error, match=r"column .id."):
             nearjoin.join(queries, f"{bucket}/bare", **options)
+
+
+def test_a_result_that_lands_after_python_was_killed_goes_too(server):
+    bucket = server.new_bucket().removeprefix("s3://")
+    sent, released, landed = Event(), Event(), Event()
+
+    def hold_the_result(exchange):
+        if exchange.command != "PUT" or not exchange.path.endswith("/result.parquet"):
+            return exchange.pass_on()
+        sent.set()
+        released.wait(TIMEOUT_SECONDS)
+        exchange.pass_on()
+        return landed.set()
+
+    def is_empty():
+        return not server.client.list_objects_v2(Bucket=bucket)["KeyCount"]
+
+    with s3_front(server, hold_the_result) as env:
+        script = f"""
+import nearjoin, os
+os.environ.update({env})
+nearjoin.join([[1.0]], [[1.0]], scratch="s3://{bucket}/copies")
+"""
+        with subprocess.Popen([sys.executable, "-c", script]) as python:
+            assert sent.wait(TIMEOUT_SECONDS)
+            python.kill()
+        wait_until(is_empty)
+        released.set()
+        assert landed.wait(TIMEOUT_SECONDS)
+        wait_until(is_empty)
+
+
+@pytest.mark.parametrize(
+    ("profile", "spell", "variables"),
+    [
+        ("night", str.lower, {"AWS_DEFAULT_PROFILE": "night"}),
+        ("night", str.lower, {"AWS_DEFAULT_PROFILE": "night", "AWS_PROFILE": "default"}),
+        ("night", str.upper, {"AWS_PROFILE": "night"}),
+        ("default", str.upper, {}),
+    ],
+)
+def test_python_reads_with_the_keys_of_the_job(server, monkeypatch, tmp_path, profile, spell, variables):
+    bucket = server.new_bucket()
+    lines = (
+        f"[{{}}]\n{spell('aws_access_key_id')}={server.access_key}\n{spell('aws_secret_access_key')}={{}}\n"
+    )
+    secrets = {"default": "another"} | {profile: server.secret_key}
+    (file := tmp_path / "credentials").write_text("".join(lines.format(*pair) for pair in secrets.items()))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    for name, value in (variables | {"AWS_SHARED_CREDENTIALS_FILE": str(file)}).items():
+        monkeypatch.setenv(name, value)
+    script = f"import nearjoin; assert len(nearjoin.join([[1.0]], [[1.0]], out='{bucket}/t').to_arrow()) == 1"
+    subprocess.run([sys.executable, "-c", script], check=True)  # Arrow may read the file only once.
+
+
+def test_a_result_is_read_after_a_checkpoint_with_a_sidecar(server):
+    bucket = server.new_bucket().removeprefix("s3://")
+
+    def put(name, *actions, content=None):
+        content = content or "".join(json.dumps(action) + "\n" for action in actions)
+        server.client.put_object(Bucket=bucket, Key=f"t/_delta_log/{name}", Body=content)
+
+    nearjoin.join(QUERIES, BASE, 1, out=f"s3://{bucket}/t")
+    first = server.client.get_object(Bucket=bucket, Key=f"t/_delta_log/{0:020}.json")["Body"]
+    actions = list(map(json.loads, first.iter_lines()))
+    features = {name: ["v2Checkpoint"] for name in ("readerFeatures", "writerFeatures")}
+    protocol = {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}
+    put(f"{1:020}.json", protocol)
+    fields = {"path": pa.string(), "partitionValues": pa.map_(pa.string(), pa.string()), "size": pa.int64()}
+    fields |= {"modificationTime": pa.int64(), "dataChange": pa.bool_()}
+    adds = [action["add"] | {"partitionValues": []} for action in actions if "add" in action]
+    pq.write_table(pa.table({"add": pa.array(adds, pa.struct(fields))}), sidecar := io.BytesIO())
+    put("_sidecars/adds.parquet", content=sidecar.getvalue())
+    put(
+        f"{1:020}.checkpoint.{uuid4()}.json",
+        {"checkpointMetadata": {"version": 1}},
+        protocol,
+        *(action for action in actions if action.keys() & {"metaData", "txn"}),
+        {"sidecar": {"path": "adds.parquet", "sizeInBytes": sidecar.tell(), "modificationTime": 1}},
+    )
+    assert_nearest(nearjoin.join(QUERIES, BASE, out=f"s3://{bucket}/t"))
