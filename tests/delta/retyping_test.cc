@@ -48,6 +48,7 @@ class Retypings : public testing::Test {
     job.convert = [this](const ObjectInfo& file, const arrow::Schema& columns, const Names& /*blanks*/,
                          Upload& upload) {
       ++conversions;
+      sources.insert(file.url);
       compacted_conversions += file.url.ends_with(".parquet") ? 1 : 0;
       upload.Append(columns.ToString());
       return NewFile{.size = columns.ToString().size(), .rows = 1};
@@ -76,6 +77,7 @@ class Retypings : public testing::Test {
   WatchedStore store;
   int conversions = 0;
   int compacted_conversions = 0;
+  Names sources;
 };
 
 TEST_F(Retypings, AJobThatLosesEachRaceConvertsItsFilesOnce) {
@@ -106,6 +108,7 @@ TEST_F(Retypings, ACommitThatCopiesManyFilesEndsWhileOthersKeepCommitting) {
   EXPECT_GT(rivals, 0);
   EXPECT_LT(rivals, kMostRivals);
   EXPECT_EQ(compacted_conversions, 120);
+  EXPECT_EQ(conversions, std::ssize(sources)) << "a file was copied twice";
 }
 
 TEST_F(Retypings, ASecondProcessOfAJobLeavesItsPublishedCopiesAlone) {

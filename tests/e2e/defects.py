@@ -134,6 +134,11 @@ def watching_holes(marks):
     return _preloading("watched_holes.cc", f"{marks}/holes.so", f'-DMARKS="{marks}"')
 
 
+def other_clock(folder):
+    """An environment, in which a command takes its machine's other commands for another machine's."""
+    return _preloading("other_clock.cc", f"{folder}/clock.so")
+
+
 def leaving_share(folder):
     """An environment, to which the settings of `leaving_share.cc` must be added."""
     return _preloading("leaving_share.cc", f"{folder}/leaving.so")

@@ -1,8 +1,8 @@
 """A retry should have the turn of the command that it repeats, wherever it runs."""
 
 import signal
-import subprocess
 
+from defects import other_clock
 from harness import SUPERSEDED
 from open_bugs import NIGHT, known_issue, setting_up
 from oracle import read_rows
@@ -33,8 +33,6 @@ def test_another_machines_retry_replaces_no_later_result(
         cluster.restart(leader)
         nearjoin.run(*join, "-k", 2)
         later = read_rows(tmp_path / "out")
-        launcher = ["unshare", "--map-root-user", "--time", "--fork"] if trigger else []  # Its own clock.
-        command = [*launcher, *map(str, first.args)]
-        retry = subprocess.run(command, capture_output=True, text=True, timeout=200, check=False)
+        retry = nearjoin.run(*earlier, env=other_clock(tmp_path) if trigger else {}, code=None)
         assert retry.returncode in (0, SUPERSEDED), retry.stderr
     assert read_rows(tmp_path / "out") == later

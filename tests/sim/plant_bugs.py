@@ -111,8 +111,8 @@ BUGS = [
     Bug(
         "a job accepted but not queued",
         "src/job/ledger.cc",
-        "  PutInQueue(plan.job_id(), IsS3",
-        "  if (false) PutInQueue(plan.job_id(), IsS3",
+        "  PutInQueue(plan.job_id(), PackedJson(accepted",
+        "  if (false) PutInQueue(plan.job_id(), PackedJson(accepted",
     ),
     Bug(
         "scratch read without its checksums",

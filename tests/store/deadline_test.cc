@@ -54,8 +54,15 @@ TEST_F(DeadlineTest, AStoreThatIsAlwaysLateIsWaitedForInTheEnd) {
 TEST_F(DeadlineTest, AnOutageThatHasEndedCountsOnlyAsOneDeadline) {
   constexpr double kDeadline = 0.05;
   SetDeadlines(Deadlines::kOnAll, kDeadline);
-  EXPECT_THROW(WithDeadline("s3://away/file", [woken = woken] { woken.wait(); }), Error);
-  std::this_thread::sleep_for(std::chrono::seconds(2));
+  // A call that is given up before its thread has started is never made.
+  for (const auto has_begun = std::make_shared<std::atomic<bool>>(); !*has_begun;) {
+    const auto hang = [has_begun, woken = woken] {
+      *has_begun = true;
+      woken.wait();
+    };
+    EXPECT_THROW(WithDeadline("s3://away/file", hang), Error);
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+  }
   wake.set_value();
   while (deadline::LongestSilence() < 1) std::this_thread::yield();
   // A busy machine may make this call slow, and then it counts too.

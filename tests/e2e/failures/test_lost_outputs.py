@@ -71,7 +71,7 @@ def test_a_job_without_workers_whose_output_is_silent_can_be_cancelled_after_a_r
         )
         minio.pause()
         defects.restart_with(cluster, cluster.coordinators[0])
-        assert cancel(cluster).wait(120) == 0
+        assert cancel(cluster).wait(60) == 0
         assert status_of(cluster)["state"] == "cancelled"
 
 

@@ -23,7 +23,8 @@ def late_parts(nearjoin, tmp_path):
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
     assert job.returncode == INPUT, errors
-    next(out.glob("_data/*/_lost_its_marker")).unlink()  # So only the ending tells.
+    for note in out.glob("_data/*/_lost_its_marker"):
+        note.unlink()  # So only the ending tells.
     return list(out.glob("data/**/*.pq"))
 
 
