@@ -29,7 +29,8 @@ table counts as deleted if the leader finds no log and no worker finds the marke
 **Limits.**
 
 - A snapshot of the disk keeps the stamps, so no program can tell its rollback from a restart. The manual has a `touch` for that.
-  Without it, a cancel while the output is down can end a job that had committed, where it used to wait.
+  Without it, a cancel while the output is down can end a job that had committed, where it used to wait
+  (`tests/known_issues/test_rolled_back_records.py`).
 - A folder that is moved to another parent passes for deleted.
 - A job that was cancelled for a deleted table may have had a version in it.
 - An upload of one file to S3 cannot be stopped, so that job still waits until another has written the file.
