@@ -11,7 +11,7 @@ and locks are gone. The name is signed with the cluster's client key, which iden
 
 **Test.** `test_so_has_one_with_another_home_and_another_name_for_the_cluster`.
 
-**Cost.** A submit reads `/proc/net/unix`. Containers with their own networks count as other machines, even if they share a home.
+**Cost.** A submit reads `/proc/net/unix`. Containers with their own networks counted as other machines, so [the files came back](retry-in-another-container.md).
 
 **Remainder.** A retry on another machine, while no leader has heard the first command. A note in the store would not do, even for clients that
 can reach it. A paused command and a killed one leave the same note, yet the retry must take the turn of the first and not of the second.

@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "job/admission.h"
+#include "node/cluster_access.h"
 #include "node/waiting_command.h"
 #include "plan/build.h"
 #include "plan/spec.h"
@@ -96,7 +97,8 @@ class Client::Caller : public Node {
   // Before a submit, which must not outlast what this returns.
   std::unique_ptr<WaitingCommand> JoinWaitingCommands(const std::string& job_id, const JobSpec& spec) {
     if (options_.in_process) return nullptr;
-    auto command = std::make_unique<WaitingCommand>(options_.key, job_id + " " + EssenceOf(spec));
+    auto command = std::make_unique<WaitingCommand>(WaitingCommandsFolder(), options_.key,
+                                                    job_id + " " + EssenceOf(spec));
     head_start_seconds_ = command->head_start_seconds();
     return command;
   }

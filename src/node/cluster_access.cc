@@ -74,6 +74,8 @@ ClusterAccess FindCluster(const std::string& cluster, const std::string& credent
   return FindByAddress(address, fs::exists(beside, missing) ? beside : fs::path());
 }
 
+fs::path WaitingCommandsFolder() { return StateHome() / "nearjoin/waiting"; }
+
 void RememberCredentials(const Address& coordinator, const fs::path& folder) {
   const fs::path link = LinkFor(coordinator);
   try {

@@ -26,6 +26,9 @@ struct ClusterAccess {
 // below.
 ClusterAccess FindCluster(const std::string& cluster, const std::string& credentials_file);
 
+// For node/waiting_command.h.
+std::filesystem::path WaitingCommandsFolder();
+
 // Lets this user's clients reach a local cluster by its address alone.
 void RememberCredentials(const Address& coordinator, const std::filesystem::path& folder);
 void ForgetCredentials(const Address& coordinator, const std::filesystem::path& folder);

@@ -1,8 +1,10 @@
 // Lets a retry take the place in the order of a command that still waits for the same job's acceptance. No
-// leader may have heard that command, so it shows its time to all users of its machine, in the name of an
-// abstract socket. That lasts through a pause, and goes with the process.
+// leader may have heard that command, so it shows its time in two names. An abstract socket's reaches all
+// users of its network namespace, and a locked file's all containers that share its home. Both count through
+// a pause, and not after the process has ended.
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 namespace nearjoin {
@@ -10,7 +12,7 @@ namespace nearjoin {
 class WaitingCommand {
  public:
   // `key` is the cluster's, and keeps others from forging a name. `job` tells its jobs apart.
-  WaitingCommand(const std::string& key, const std::string& job);
+  WaitingCommand(const std::filesystem::path& folder, const std::string& key, const std::string& job);
   ~WaitingCommand();
   WaitingCommand(const WaitingCommand&) = delete;
   WaitingCommand& operator=(const WaitingCommand&) = delete;
@@ -19,7 +21,9 @@ class WaitingCommand {
   double head_start_seconds() const { return head_start_seconds_; }
 
  private:
-  int socket_;
+  int socket_ = -1;
+  std::filesystem::path note_;
+  int lock_ = -1;
   double head_start_seconds_ = 0;
 };
 

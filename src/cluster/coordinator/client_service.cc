@@ -165,8 +165,9 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
   const auto is_namesake = [&](const Pending& other) {
     return other.submit.job_id() == submission.job_id && !IsSameJob(other.submit.spec(), submission.spec);
   };
+  // An earlier leader stores only a plan that it had drafted before this lead began.
   OtherTries tries{.are_possible = unsettled_.contains(submission.job_id) ||
-                                   (took_over_at_ && pending.asked_at < *took_over_at_ + kBeatSeconds),
+                                   (took_over_at_ && pending.asked_at < *took_over_at_),
                    .has_namesake = std::ranges::any_of(pending_ | std::views::values, is_namesake)};
   const auto forestall = [&] {
     return scope_.Try(

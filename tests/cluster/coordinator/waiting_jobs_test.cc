@@ -412,6 +412,29 @@ TEST_P(TwoCommandsTest, TheEarlierGivesTheJobItsPriorityThoughItArrivesSecond) {
 
 INSTANTIATE_TEST_SUITE_P(MinWorkers, TwoCommandsTest, testing::Values(kWorkers, 0));
 
+// The command began before the lead did, or just after.
+class DeniedOutputTest : public WaitingJobsTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DeniedOutputTest, TakesTheIdOnlyOfACommandThatAnEarlierLeaderMayHaveHeard) {
+  Prepare(job, "/out", "/in-job");
+  world.Crash("first");
+  leader.on_store = [](Process& /*process*/, const std::string& url) {
+    if (url.starts_with("/out")) throw Error(ErrorKind::kUsage, "the output is not served");
+  };
+  world.Start("first");
+  const uint64_t epoch = Lease().epoch();
+  ASSERT_TRUE(world.timeline.RunUntil(world.timeline.now() + 30, [&] { return Lease().epoch() > epoch; }));
+  world.timeline.RunFor(0.1);
+  Request request = SubmitOf(job);
+  request.set_age_us(GetParam() ? 1'000'000 : 0);
+  const Response response = Ask("first", request, 10);
+  EXPECT_EQ((GetParam() ? response.job().failure() : response.failure()).message(),
+            "the output is not served");
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadPlan(job.id).has_value(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOlder, DeniedOutputTest, testing::Bool());
+
 class WholeRestartTest : public WaitingJobsTest, public testing::WithParamInterface<int> {};
 
 TEST_P(WholeRestartTest, AJobIsPlannedForAWorkerThatWasDownBeforeIt) {

@@ -6,6 +6,7 @@ import shutil
 import signal
 
 import psutil
+import pytest
 from harness import INPUT, INTERRUPTED, SUPERSEDED, wait_until
 from minio import Minio
 from oracle import read_table
@@ -49,6 +50,24 @@ def test_so_has_one_with_another_home_and_another_name_for_the_cluster(
     client = ["--cluster", address, "--credentials", next(cluster.folder.rglob("client.json"))]
     nearjoin.run(*earlier, *client, env={"XDG_STATE_HOME": tmp_path / "other-home"}, code=SUPERSEDED)
     assert read_table(tmp_path / "out").num_rows == 100
+
+
+@pytest.mark.parametrize(
+    ("fate", "code", "rows"), [(signal.SIGSTOP, SUPERSEDED, 100), (signal.SIGKILL, 0, 50)]
+)
+def test_a_command_in_another_network_keeps_its_turn_while_it_lives(
+    nearjoin, start_cluster, small_tables, tmp_path, fate, code, rows
+):
+    cluster = start_cluster(1)
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
+    earlier = [*join, "--job-id", "earlier", "-k", 1]
+    first = nearjoin.start(*earlier, "--patience", 100, launcher=["unshare", "--map-root-user", "--net"])
+    assert "trying for up to" in first.stderr.readline()
+    first.send_signal(fate)
+    os.waitid(os.P_PID, first.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+    nearjoin.run(*join, "-k", 2)
+    nearjoin.run(*earlier, code=code)
+    assert read_table(tmp_path / "out").num_rows == rows
 
 
 def test_ctrl_c_reports_no_commit_of_an_expired_job(nearjoin, start_cluster, small_tables, tmp_path):
