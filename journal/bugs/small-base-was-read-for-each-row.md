@@ -12,6 +12,7 @@ Stripes that are made of chunks still get four each. The simulator no longer spe
 **Test.** `SlowStoreTest.ManyReadersDoNotEachReadTheOnlyRowGroup`.
 
 **What remains.** Memory still bounds a chunk. If that makes it far smaller than a page, the page is read for each chunk, since no worker has room to keep it.
+`tests/known_issues/test_pages_that_do_not_fit.py` shows it.
 
 ## One refused request began a whole admission anew (91662)
 

@@ -1,11 +1,13 @@
 """A job should run, or be refused at its start, however its columns are cut into pages."""
 
+import sys
+
 import numpy as np
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from open_bugs import known_issue, setting_up
 from oracle import make_table
-from peaks import noise, run_within, texts
+from peaks import PRINT_BYTES_READ, noise, run_within, texts
 
 
 def assert_runs_or_is_refused(nearjoin, folder, mebibytes):
@@ -37,3 +39,16 @@ def test_a_refresh_that_removes_rows_keeps_files_beside_one_huge_value(nearjoin,
         (tmp_path / "base/b.parquet").unlink()
         nearjoin.run(*index, "--threads", 2)
     assert before & set(DeltaTable(tmp_path / "index").file_uris())
+
+
+@known_issue("no worker has room to keep the page, so each of its chunks reads it anew")
+def test_little_memory_does_not_multiply_the_reads_of_a_page(nearjoin, tmp_path, trigger):
+    with setting_up():
+        base = make_table(noise(120_000, 8), extra=texts(np.full(120_000, 800)))
+        pages = {"data_page_size": 1 << 30, "max_rows_per_page": len(base), "use_dictionary": False}
+        pq.write_table(base, tmp_path / "base", **pages)
+        pq.write_table(base[:5], tmp_path / "queries")
+        tables = ["--queries", tmp_path / "queries", "--base", tmp_path / "base", "--base-columns", "extra"]
+        options = ["--out", tmp_path / "out", "--threads", 2, "--memory", "200M" if trigger else "2G"]
+        run = nearjoin.run("join", *tables, *options, launcher=[sys.executable, "-c", PRINT_BYTES_READ])
+    assert int(run.stdout.split()[-1]) <= 16 * (tmp_path / "base").stat().st_size
