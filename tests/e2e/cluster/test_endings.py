@@ -7,6 +7,7 @@ import signal
 
 import psutil
 import pytest
+from defects import CAN_MOUNT
 from harness import INPUT, INTERRUPTED, SUPERSEDED, wait_until
 from minio import Minio
 from oracle import read_table
@@ -52,6 +53,7 @@ def test_so_has_one_with_another_home_and_another_name_for_the_cluster(
     assert read_table(tmp_path / "out").num_rows == 100
 
 
+@pytest.mark.skipif(not CAN_MOUNT, reason="only root can give a command its own network")
 @pytest.mark.parametrize(
     ("fate", "code", "rows"), [(signal.SIGSTOP, SUPERSEDED, 100), (signal.SIGKILL, 0, 50)]
 )
@@ -61,7 +63,7 @@ def test_a_command_in_another_network_keeps_its_turn_while_it_lives(
     cluster = start_cluster(1)
     join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
     earlier = [*join, "--job-id", "earlier", "-k", 1]
-    first = nearjoin.start(*earlier, "--patience", 100, launcher=["unshare", "--map-root-user", "--net"])
+    first = nearjoin.start(*earlier, "--patience", 100, launcher=["unshare", "--net"])
     assert "trying for up to" in first.stderr.readline()
     first.send_signal(fate)
     os.waitid(os.P_PID, first.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
