@@ -14,3 +14,4 @@ If a later plan is damaged, the request stands in for it, so the job shows the c
 **Cost.** None.
 
 **Limit.** The commands still fail, and name the file, if an earlier release queued the job without a copy. So they do if a job has decided to commit and its later plan is damaged.
+`test_cancels.py` shows the first.

@@ -29,8 +29,9 @@ table counts as deleted if the leader finds no log and no worker finds the marke
 **Limits.**
 
 - A snapshot of the disk keeps the stamps, so no program can tell its rollback from a restart. The manual has a `touch` for that.
-  Without it, a cancel while the output is down can end a job that had committed, where it used to wait
-  (`tests/known_issues/test_rolled_back_records.py`).
-- A folder that is moved to another parent passes for deleted.
+  Without it, a cancel while the output is down can end a job that had committed, where it used to wait.
+  With the output down and all nodes new, both leave the same bytes in sight, so only a wait after every restart would close this.
+  `KnownIssueACommittedJobIsCancelledAfterItsRecordsDiskIsRolledBack` and `test_rolled_back_records.py` show it.
+- A folder that is moved [out of sight](moved-table-passed-for-deleted.md) passes for deleted.
 - A job that was cancelled for a deleted table may have had a version in it.
-- An upload of one file to S3 cannot be stopped, so that job still waits until another has written the file.
+- An upload of one file to S3 cannot be stopped, so that job still waits until another has written the file. `test_cancels.py` shows it.

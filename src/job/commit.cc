@@ -197,16 +197,26 @@ class Committer {
   bool MayLand() const {
     if (facts_.decision == Decision::kCommit) return output_->HasOpenAttempt();
     if (options_.may_have_landed) return true;
-    // The job may have committed after its records were copied, on a share that is away now.
-    if (output_fault_ && !options_.gives_up) {
-      const Origin origin(store_, plan_);
-      if (origin.has_copied_records() && origin.MayBeAway() && !SeesOutput(store_, plan_)) return true;
-    }
+    if (output_fault_ && !options_.gives_up && MayHaveCommittedOutOfSight()) return true;
     // With no decision to commit, an output that cannot be read holds up no ending.
     bool was_attempted = false;
     FaultOf([&] { was_attempted = output_->HasOpenAttempt() || output_->FindPublished(); },
             options_.gives_up);
     return was_attempted;
+  }
+
+  // After the job's records were copied, on a share that is away now or in a folder that was moved.
+  bool MayHaveCommittedOutOfSight() const {
+    const Origin origin(store_, plan_);
+    if (!origin.has_copied_records()) return false;
+    const auto [may_be_away, moved_to] = origin.Locate();
+    if (!may_be_away || SeesOutput(store_, plan_)) return false;
+    if (moved_to.empty()) return true;
+    Plan moved = plan_;
+    moved.mutable_spec()->set_out(moved_to);
+    bool is_there = true;
+    FaultOf([&] { is_there = OpenOutput(store_, moved, pool_)->FindPublished().has_value(); });
+    return is_there;
   }
 
   void Propose(Outcome wanted) {

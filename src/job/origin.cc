@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <format>
 
 #include "job/ledger.h"
@@ -53,16 +54,26 @@ Origin::Origin(Store& store, const Plan& plan) : store_(store), plan_(plan) {
   mount_ = lines[2];
 }
 
-bool Origin::MayBeAway() const {
-  if (IsS3(plan_.spec().out())) return false;
+Origin::Whereabouts Origin::Locate() const {
+  if (IsS3(plan_.spec().out())) return {};
   const std::vector<FolderId> now = FoldersUpToMount(plan_.real_out());
   if (now.empty() || now.back().path != mount_ || FollowLinks(plan_.spec().out()) != plan_.real_out())
-    return true;
-  for (const FolderId& folder : now) {
-    const auto same = std::ranges::find(folder_ids_, folder.id);
-    if (same != folder_ids_.end()) return same != folder_ids_.begin() && MayHoldFolder(folder.path, same[-1]);
+    return {.may_be_away = true};
+  const auto kept = std::ranges::find_first_of(now, folder_ids_, {}, &FolderId::id);
+  if (kept == now.end()) return {.may_be_away = store_.ListNamesAnywhere(mount_).empty()};
+  const std::vector<std::string> lost(folder_ids_.begin(), std::ranges::find(folder_ids_, kept->id));
+  const auto moved = FindMoved(lost, {kept, now.end()});
+  if (!moved) return {};
+  if (moved->id.empty()) return {.may_be_away = true};
+
+  const auto below = std::filesystem::path(plan_.real_out()).lexically_relative(kept->path);
+  std::filesystem::path out = moved->path;
+  for (auto names = lost.end() - std::ranges::find(lost, moved->id); const auto& name : below) {
+    if (--names < 0) out /= name;
   }
-  return store_.ListNamesAnywhere(mount_).empty();
+  const std::vector<FolderId> there = FoldersUpToMount(out);
+  return {.may_be_away = true,
+          .moved_to = !there.empty() && there.front().id == lost.front() ? out.string() : ""};
 }
 
 bool Origin::SeesSameShare() const {

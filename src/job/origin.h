@@ -24,8 +24,12 @@ class Origin {
   bool has_same_records() const { return has_note_ && has_same_stamp_; }
   bool has_copied_records() const { return has_note_ && !has_same_stamp_; }
 
-  // Whether the output's share seems not to be mounted here, or a folder on its path has been renamed.
-  bool MayBeAway() const;
+  struct Whereabouts {
+    bool may_be_away = false;  // Its share seems not to be mounted here, or a folder on its path was moved.
+    std::string moved_to;      // The output's new path, if that was found.
+  };
+  Whereabouts Locate() const;
+  bool MayBeAway() const { return Locate().may_be_away; }
   // Whether the nearest folder on that path is still the very same. What is not in it has then been deleted.
   bool SeesSameShare() const;
   // Whether a share with files on it now covers the folder in which the job was accepted.

@@ -1,6 +1,7 @@
 // Tells a file system's folders apart, whatever their paths lead to later.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ struct FolderId {
 // The nearest folder at or above `path`, which has no links, and each above that up to its mount point. Empty
 // if that cannot be told.
 std::vector<FolderId> FoldersUpToMount(const std::string& path);
-// False only if `parent` can be read, and has no folder with this id.
-bool MayHoldFolder(const std::string& parent, const std::string& id);
+// One of these folders, if it has been renamed or moved to a near place. `chain` is what is left above them.
+// A large file system is searched only in part. The id is empty if their old parent cannot be read.
+std::optional<FolderId> FindMoved(const std::vector<std::string>& ids, const std::vector<FolderId>& chain);
 
 }  // namespace nearjoin

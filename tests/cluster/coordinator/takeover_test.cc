@@ -1,6 +1,7 @@
 // A new leader gets the queue and the progress that the old one had, whatever the old one still writes.
 #include "cluster/coordinator/small_cluster.h"
 #include "job/commit.h"
+#include "job/origin.h"
 #include "planner/planner.h"
 #include "sim/edited_plan.h"
 
@@ -282,6 +283,31 @@ TEST_P(CancelAfterRestartTest, WaitsForTheOutputOfAQueuedJobOnlyAfterARestore) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Restored, CancelAfterRestartTest, testing::Bool());
+
+TEST_F(TakeoverTest, KnownIssueACommittedJobIsCancelledAfterItsRecordsDiskIsRolledBack) {
+  world.Crash("second");
+  Queue(job);
+  const Plan plan = ledger.ReadPlan(job.id).value();
+  std::map<std::string, std::string> snapshot;
+  for (const ObjectInfo& file : world.store.List(kStateUrl))
+    snapshot[file.url] = world.store.Get(file.url).value();
+  AddWorker("one more");
+  ASSERT_TRUE(CommitsWithin(30));
+  world.timeline.RunFor(5);
+  world.CrashAll();
+  ASSERT_EQ(world.failure(), "");
+
+  world.store.watchers.clear();  // The auditor allows no restore.
+  world.store.DeleteFolder(kStateUrl);
+  for (const auto& [url, bytes] : snapshot) world.store.Put(url, bytes);
+  NoteOrigin(world.store, plan);  // A snapshot keeps the stamps.
+  world.at("first").defects.down = job.spec.out();
+  world.Start("first");
+  world.timeline.RunFor(5);
+  Cancel(job);
+  RunUntil([&] { return ledger.ReadEnding(job.id).has_value(); });
+  EXPECT_EQ(ledger.ReadEnding(job.id).value().state(), JobStatus::CANCELLED);
+}
 
 TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
   Queue(job);

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 
 import defects
 import pytest
@@ -41,6 +42,37 @@ def test_a_job_that_may_have_published_can_be_cancelled_once_its_folder_is_delet
     cluster.restart(leader)
     assert cancel(cluster).wait(60) == 0
     assert status_of(cluster)["state"] == "cancelled"
+
+
+def published_by_a_dead_leader(start_cluster, tables, out, folder):
+    cluster = start_cluster(1, *SMALL)
+    (leader,) = cluster.coordinators
+    defects.restart_with(cluster, leader, env=defects.pausing_after("*/_delta_log/0*.json", folder))
+    cluster.nearjoin.start("join", *tables, "--out", out, *NIGHT, "--cluster", cluster.file)
+    wait_until((folder / "paused").exists)
+    cluster.kill(leader)
+    return cluster
+
+
+def cancel_for_a_while(cluster):
+    """For twice as long as a leader takes to give up an output."""
+    with suppress(subprocess.TimeoutExpired):
+        cancel(cluster).wait(20)
+
+
+def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
+    start_cluster, small_tables, tmp_path
+):
+    if int(subprocess.check_output(["stat", "-c", "%W", tmp_path])) == 0:
+        pytest.skip("this file system keeps no birth times")
+    out, moved = tmp_path / "share/live/out", tmp_path / "share/attic/out"
+    cluster = published_by_a_dead_leader(start_cluster, small_tables, out, tmp_path)
+    moved.parent.mkdir()
+    out.rename(moved)
+    cluster.restart(cluster.coordinators[0])
+    cancel_for_a_while(cluster)
+    moved.rename(out)
+    assert ending_of(cluster)["state"] == "committed"
 
 
 def test_so_can_one_whose_table_on_s3_is_deleted(nearjoin, start_cluster, small_tables, tmp_path):
@@ -96,6 +128,23 @@ def test_a_job_that_committed_after_the_backup_is_cancelled_only_if_its_output_i
         wait_until(lambda: cancelling.poll() is not None or status_of(cluster)["store_fault"])
         away.rename(share)
     assert ending_of(cluster)["state"] == ("committed" if fate == "away" else "cancelled")
+
+
+@pytest.mark.parametrize(
+    ("name", "moved"), [("out", "share/out"), ("out", "share"), ("out.parquet", "share")]
+)
+def test_a_restored_job_that_never_ran_can_be_cancelled_after_its_output_was_moved(
+    start_cluster, small_tables, tmp_path, name, moved
+):
+    state = tmp_path / "state"
+    cluster = start_cluster(1, *SMALL, "--state", state)
+    submit(cluster, "join", *small_tables, "--out", tmp_path / "share" / name, "--min-workers", 2, *NIGHT)
+    shutil.copytree(state, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    restore(cluster, tmp_path / "backup", state)
+    (tmp_path / moved).rename(tmp_path / f"{moved}.old")
+    cluster.restart(cluster.coordinators[0])
+    assert cancel(cluster).wait(60) == 0
+    assert status_of(cluster)["state"] == "cancelled"
 
 
 @needs_mounts
