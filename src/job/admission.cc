@@ -167,12 +167,15 @@ void Retire(Store& store, const Plan& superseded, Pool& store_pool) {
   DeleteLeftovers(store, superseded, store_pool);
 }
 
-// After a passing fault, the deletion would most likely only add to the wait.
+// After a passing fault, the deletion would most likely only add to the wait. But without a cluster
+// nobody would do it later, so a mount that answers gets a try.
 void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kUnavailable) DiscardRefused(store, draft, store_pool);
+    const bool is_worth_a_try = draft.state_url() == LocalStateUrl(draft.spec()) &&
+                                !IsS3(draft.spec().out()) && store.UnansweredUrl().empty();
+    if (error.kind() != ErrorKind::kUnavailable || is_worth_a_try) DiscardRefused(store, draft, store_pool);
     throw;
   }
 }

@@ -78,10 +78,12 @@ class Volume {
 
  private:
   [[noreturn]] void Fail(std::string_view action, int code) const {
-    throw Error(ErrorKind::kInput,
-                std::format("cannot {} a scratch file in {}: {}", action, folder_.string(),
-                            std::generic_category().message(code)),
-                "give --scratch a folder on a sound local disk with room");
+    const bool lacks_files = code == EMFILE || code == ENFILE;
+    throw Error(
+        lacks_files ? ErrorKind::kUnavailable : ErrorKind::kInput,
+        std::format("cannot {} a scratch file in {}: {}", action, folder_.string(),
+                    std::generic_category().message(code)),
+        lacks_files ? "raise `ulimit -n`" : "give --scratch a folder on a sound local disk with room");
   }
 
   std::filesystem::path folder_;

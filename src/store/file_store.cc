@@ -447,17 +447,26 @@ class FileStore final : public Store {
     if (error && !IsMissing(error.value())) Fail("delete", folder, error.value());
   }
 
+  // It reports no fault, so no caller would try again.
   void DeleteEmptyFolders(const std::string& folder) override {
-    std::error_code ignored;
-    for (fs::directory_iterator it(folder, ignored), end; it != end; it.increment(ignored)) {
-      if (it->path().filename().native().starts_with(kTemporaryPrefix))
-        unlink(Entry(served_, it->path()).path().c_str());
-      if (it->is_directory(ignored) && !it->is_symlink(ignored)) DeleteEmptyFolders(it->path());
-    }
-    rmdir(Entry(served_, folder).path().c_str());
+    if (!TryToDeleteEmptyFolders(folder)) TryToDeleteEmptyFolders(folder);
   }
 
  private:
+  bool TryToDeleteEmptyFolders(const std::string& folder) {
+    bool is_sound = true;
+    std::error_code error;
+    std::error_code ignored;
+    for (fs::directory_iterator it(folder, error), end; it != end; it.increment(error)) {
+      if (it->path().filename().native().starts_with(kTemporaryPrefix))
+        is_sound &= unlink(Entry(served_, it->path()).path().c_str()) == 0;
+      if (it->is_directory(ignored) && !it->is_symlink(ignored))
+        is_sound &= TryToDeleteEmptyFolders(it->path());
+    }
+    const Entry entry(served_, folder);
+    return rmdir(entry.path().c_str()) == 0 || IsMissing(errno) || (errno == ENOTEMPTY && is_sound && !error);
+  }
+
   std::unique_ptr<FileUpload> Stage(const std::string& path, std::string_view bytes) {
     folders_.Make(served_, fs::path(path).parent_path());
     auto upload = std::make_unique<FileUpload>(served_, path);

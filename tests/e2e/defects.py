@@ -144,6 +144,11 @@ def leaving_share(folder):
     return _preloading("leaving_share.cc", f"{folder}/leaving.so")
 
 
+def failing_delete(folder):
+    """An environment, to which the settings of `failed_delete.cc` must be added."""
+    return _preloading("failed_delete.cc", f"{folder}/delete.so")
+
+
 def hanging_disk(folder, switch):
     """An environment, in which opening a file in the folder hangs while `switch` exists."""
     return _preloading("hanging_disk.cc", f"{switch}.so", f'-DFOLDER="{folder}"', f'-DSWITCH="{switch}"')

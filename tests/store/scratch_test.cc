@@ -1,6 +1,8 @@
 #include "store/scratch.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -175,6 +177,23 @@ TEST(Scratch, RoomThatWaitsToBeGivenBackDoesNotPileUp) {
   uint64_t taken = 0;
   for (const struct stat& file : OpenIn(folder.path())) taken += file.st_blocks * 512;
   EXPECT_LE(taken, 9 * kMiB);
+}
+
+TEST(Scratch, ALackOfOpenFilesIsAPassingFault) {
+  const TemporaryFolder folder;
+  Scratch scratch(OpenDisk(folder.path()), kMiB);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const auto make_with_no_files = [&] {
+    const absl::Cleanup restore = [&] { setrlimit(RLIMIT_NOFILE, &usual); };
+    const rlimit none{0, usual.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &none);
+    const ScratchFile file(scratch);
+  };
+  const auto make = [&] { const ScratchFile file(scratch); };
+  make();
+  EXPECT_THAT(make_with_no_files, Fails(ErrorKind::kUnavailable, "open files"));
+  EXPECT_NO_THROW(make());
 }
 
 TEST(Scratch, AFolderThatIsGoneIsNamed) {

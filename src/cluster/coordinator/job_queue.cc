@@ -19,6 +19,7 @@ namespace {
 
 constexpr size_t kEndedJobsKept = 50;
 constexpr size_t kWaitingJobsPerLook = 8;
+constexpr int kTries = 3;
 
 // What the store has of one job. Of a known one, only the outcome is read.
 struct Found {
@@ -54,7 +55,6 @@ Found ReadJob(const Ledger& ledger, const std::string& job_id, bool is_known) {
 // passing fault, which must not spoil the rest.
 std::vector<Found> LookInStore(const Ledger& ledger, const std::set<std::string>& known,
                                std::vector<std::string> wanted, Pool& store_pool) {
-  constexpr int kTries = 3;
   for (const std::string& job_id : ledger.QueuedJobs()) {
     if (!known.contains(job_id)) wanted.push_back(job_id);
   }
@@ -284,13 +284,8 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
     co_await scope_.Sleep(kPollSoonSeconds);
   if (has_copy && !is_committed) co_await delete_parts(kWaitingAnswerSeconds);
   if (tells && !is_committed) Close(ending);
-  // If a step fails, the job is still in the store's queue, and whoever finds it there ends it again.
-  const auto step = [&](auto* function) {
-    return scope_.Succeeds(
-        [=, &store = runtime_.store(), &pool = runtime_.store_pool()] { function(store, *plan, pool); });
-  };
   // This comes first, since the history may need the room.
-  const bool is_freed = co_await step(FreeRoom);
+  const bool is_freed = co_await CleanUp(FreeRoom, plan);
   // Until the stored history has the job, only its place in the store's queue shows it to the next leader.
   if (!alone_ && is_freed) {
     co_await scope_.Expect([this](const auto& wake) {
@@ -298,10 +293,22 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
       on_history_();
     });
   }
-  if (is_freed) co_await step(Dequeue);
+  if (is_freed) co_await CleanUp(Dequeue, plan);
   if (alone_) Close(ending);
   closed_.erase(ending.job_id());
   if (!alone_ && has_lost_nodes) SweepLateWrites(ending.job_id());
+}
+
+// If a step fails, the job is still in the store's queue, and whoever finds it there ends it again. Without a
+// cluster nobody may, so a mount gets a few tries, as a bucket does within each call.
+Future<bool> JobQueue::CleanUp(void (*step)(Store&, const Plan&, Pool&), std::shared_ptr<const Plan> plan) {
+  const auto work = [=, &store = runtime_.store(), &pool = runtime_.store_pool()] {
+    step(store, *plan, pool);
+  };
+  for (int tries = alone_ && !IsS3(plan->spec().out()) ? kTries : 1; tries > 0; --tries) {
+    if (co_await scope_.Succeeds(work)) co_return true;
+  }
+  co_return false;
 }
 
 // A node that was cut off may never learn that its last write arrived, and so cannot take it back.
