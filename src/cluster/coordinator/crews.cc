@@ -47,6 +47,7 @@ std::string Crews::HolderOf(const Address& worker, const Heartbeat& latest) cons
 
 int64_t Crews::PriorityOf(const QueuedJob& job) const {
   if (job.has_crew()) return seats_.at(job.id()).priority;
+  if (job.has_dead_table) return kLastOfAll;
   const bool lacks_workers = job.shortage && !CanRunOn(*job.plan, roster_.Machines());
   if (job.stage == kResting && (job.rest.goes_last() || lacks_workers)) return kLastOfAll;
   return job.plan->schedule().priority();
@@ -97,7 +98,7 @@ void Crews::Thin(std::vector<Candidate>& line) const {
   std::vector<const QueuedJob*> held_up;
   for (const QueuedJob& job : queue_.jobs() | std::views::values) {
     if (job.is_ending() && !job.stuck_since) taken.insert(RowsOf(job));
-    if (job.stage == kResting && job.is_held_up) held_up.push_back(&job);
+    if ((job.stage == kResting && job.is_held_up) || job.has_dead_table) held_up.push_back(&job);
   }
   std::vector<Candidate> kept;
   bool may_start = true;
@@ -229,7 +230,8 @@ void Crews::Exchange(std::span<const Candidate> line, size_t rank, std::span<con
 bool Crews::IsInTheWay(const QueuedJob& job, double now) const {
   return std::ranges::any_of(queue_.jobs() | std::views::values, [&](const QueuedJob& other) {
     const bool has_just_tried = other.stage == kResting && other.rest.HasJustTried(now);
-    if (&other == &job || other.shortage || has_just_tried) return false;
+    const bool is_stuck_too = other.has_crew() && other.faulty_since;
+    if (&other == &job || other.shortage || has_just_tried || is_stuck_too) return false;
     return wanting_.contains(other.id()) || (!job.is_held_up && other.stage == kQueued &&
                                              !queue_.AwaitsWorkers(other) && RowsOf(other) == RowsOf(job));
   });

@@ -104,7 +104,7 @@ void Election::OnPing(const Address& from, const Ping& ping, const Plan* stuck) 
     plea.set_marker_url(JobMarkerUrl(*stuck));
     plea.set_job_id(stuck->job_id());
   }
-  // A bucket is the same for all coordinators.
+  // One silent call to a bucket may only be about a slow object.
   if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
     plea.set_silent_url(url);
   if (is_fit && epoch_ && !NamesUrl(plea)) plea.set_silent_url(opinions_.DeadUrl());
@@ -134,8 +134,13 @@ Detached Election::LookInto(Plea plea) {
   // A share that was silent here too has only just come back, and so it may have for the leader.
   const bool was_silent = !plea.silent_url().empty() && (has_failed_to_look_ || runtime_.Now() > deadline);
   has_failed_to_look_ = !has_answer;
-  if (has_answer && was_silent) may_relieve_at_ = runtime_.Now() + kReliefSeconds + kTakeOverSeconds;
-  if (has_answer && !was_silent && Relieve()) may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
+  // A bucket's own retries hide the end of an outage, so the leader must plead a second time.
+  const bool is_first_plea = IsS3(plea.silent_url()) && runtime_.Now() > may_relieve_at_ + kReliefSeconds;
+  if (has_answer && (was_silent || is_first_plea)) {
+    may_relieve_at_ = runtime_.Now() + kReliefSeconds + kTakeOverSeconds;
+  } else if (has_answer && Relieve()) {
+    may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
+  }
   is_looking_ = false;
 }
 

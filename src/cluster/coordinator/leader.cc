@@ -62,11 +62,13 @@ void Leader::Tick() {
   const double now = runtime_.Now();
   const bool goes_well = std::ranges::any_of(stints_ | std::views::values, &Stint::goes_well);
   for (auto& [job_id, job] : queue_.jobs()) {
-    if (job.faulty_since) context_.opinions.SuspectSharesOf(job.plan->spec());
+    if (job.faulty_since || (job.has_crew() && stints_.at(job_id).may_be_held_up()))
+      context_.opinions.SuspectSharesOf(job.plan->spec());
     if (goes_well) job.rest.NoteSoundWork(seconds);
     job.is_new = false;  // Its output may go down while it waits.
     if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
   }
+  WatchTablesOfQueue();
   Deal();
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
     if (job.is_being_planned) continue;
@@ -76,6 +78,33 @@ void Leader::Tick() {
   }
   for (const Stint& stint : stints_ | std::views::values) {
     if (stint.scheduler() != nullptr) stint.scheduler()->Tick();
+  }
+}
+
+// One fault often takes the tables of a whole backlog, whose jobs must not each hold the workers to find that
+// out.
+void Leader::WatchTablesOfQueue() {
+  const auto jobs = queue_.jobs() | std::views::values;
+  const bool has_fault =
+      std::ranges::any_of(jobs, [](const QueuedJob& job) { return job.faulty_since && !job.stuck_since; }) ||
+      std::ranges::any_of(stints_ | std::views::values, &Stint::may_be_held_up);
+  const bool is_held_up = std::ranges::any_of(jobs, &QueuedJob::is_held_up);
+  const auto is_in_line = [&](const QueuedJob& job) {
+    return !job.has_crew() && !job.is_ending() && !job.shortage && !job.stuck_since &&
+           !queue_.AwaitsWorkers(job);
+  };
+  const bool has_backlog = has_fault && std::ranges::count_if(jobs, is_in_line) > 1;
+  for (QueuedJob& job : jobs) {
+    job.has_dead_table = false;
+    if (!has_backlog || !is_in_line(job)) continue;
+    const auto watch = [&](const std::string& url, const std::string& file = "") {
+      if (!url.empty()) tables_.Suspect(url, file);
+      job.has_dead_table |= is_held_up && tables_.dead().contains(url);
+    };
+    const JobSpec& spec = job.plan->spec();
+    watch(spec.out(), JobMarkerUrl(*job.plan));
+    for (const std::string& url : {spec.queries().url(), spec.base().url(), spec.index(), spec.exclude()})
+      watch(url);
   }
 }
 

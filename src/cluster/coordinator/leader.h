@@ -8,6 +8,7 @@
 #include "cluster/coordinator/client_service.h"
 #include "cluster/coordinator/crews.h"
 #include "cluster/coordinator/replanner.h"
+#include "cluster/coordinator/table_watch.h"
 #include "cluster/nodes.h"
 
 namespace nearjoin {
@@ -36,6 +37,7 @@ class Leader {
  private:
   Scheduler* SchedulerOf(const std::string& job_id) const;
   void Deal();
+  void WatchTablesOfQueue();
   void DealSoon();
   // Takes the job off its crew, with all that it has finished. The workers keep what they hold until another
   // job gets them.
@@ -82,6 +84,8 @@ class Leader {
   uint64_t sequence_ = 0;  // Of orders.
   // The digest of each worker's last orders, and when they were sent.
   std::unordered_map<Address, std::pair<uint64_t, double>> sent_;
+  TableWatch tables_{
+      runtime_, {.looks_at_once = 8, .pause_seconds = kTroubleSeconds, .dead_seconds = kStuckRetrySeconds}};
   Scope scope_{runtime_};
 };
 

@@ -83,6 +83,7 @@ struct QueuedJob {
   std::optional<double>
       stuck_since;          // Set while the fault is a lasting one. Another coordinator may then take over.
   bool is_held_up = false;  // Its passing faults go on although the state folder answers.
+  bool has_dead_table = false;  // It waits in the queue, and a try would only be held up as another job is.
   double asked_workers_at = 0;  // Whether they see its output.
 };
 

@@ -179,7 +179,9 @@ Future<bool> SecondOpinions::NoWorkerFinds(OpinionQuestion question, uint32_t pl
   const size_t fewest = planned_workers / 3 + 1;
   if (roster_.alive() < fewest) co_return false;
   const Tally tally = co_await Poll(question, std::nullopt, roster_.SilenceLimit());
-  co_return tally.same == 0 && tally.answered.size() >= std::max<size_t>(fewest, roster_.alive());
+  // A worker with a dead mount gives no answer, and counts as lost.
+  const size_t sound = roster_.alive() - roster_.alive() / 3;
+  co_return tally.same == 0 && tally.answered.size() >= std::max(fewest, sound);
 }
 
 Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
@@ -228,41 +230,17 @@ Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
 
 void SecondOpinions::SuspectSharesOf(const JobSpec& spec) {
   if (standbys_.empty()) return;
-  const bool is_watching = !suspects_.empty();
   std::vector<std::string> urls = InputPaths(spec);
   urls.push_back(spec.out());
+  // A share that hangs is named to the standbys anyway, and each look would hold a thread for good.
+  const bool hangs = !runtime_.store().UnansweredUrl().empty();
   for (const std::string& url : urls) {
-    if (!IsS3(url))
-      suspects_.try_emplace(url, Suspect{runtime_.Now()}).first->second.named_at = runtime_.Now();
-  }
-  if (!is_watching) WatchSuspects();
-}
-
-Detached SecondOpinions::WatchSuspects() {
-  while (!suspects_.empty()) {
-    co_await scope_.Sleep(kRenewSeconds);
-    for (auto each = suspects_.begin(); each != suspects_.end();) {
-      bool fails = false;
-      try {
-        // A share that hangs is named to the standbys anyway, and each look would hold a thread.
-        if (runtime_.Now() - each->second.named_at < 2 * kReliefSeconds &&
-            runtime_.store().UnansweredUrl().empty())
-          co_await scope_.Try(
-              [&store = runtime_.store(), url = each->first] { return store.Stat(url).has_value(); });
-      } catch (const Error& error) {
-        fails = error.kind() == ErrorKind::kUnavailable;
-        each->second.failed_at = runtime_.Now();
-      }
-      each = fails ? std::next(each) : suspects_.erase(each);
-    }
+    if (IsS3(url) || !hangs) suspects_.Suspect(url);
   }
 }
 
 std::string SecondOpinions::DeadUrl() const {
-  for (const auto& [url, suspect] : suspects_) {
-    if (suspect.failed_at - suspect.since > kReliefSeconds) return url;
-  }
-  return "";
+  return suspects_.dead().empty() ? "" : *suspects_.dead().begin();
 }
 
 Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {

@@ -13,6 +13,7 @@
 
 #include "cluster/coordinator/guarded_runtime.h"
 #include "cluster/coordinator/roster.h"
+#include "cluster/coordinator/table_watch.h"
 #include "cluster/scope.h"
 #include "job/admission.h"
 
@@ -52,24 +53,18 @@ class SecondOpinions {
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker,
                                          std::optional<Address> leader = {});
   Future<bool> GiveUp(const Plan& draft);
-  // Whether all living workers say that it is not there, and they are too many to be the job's bad ones.
+  // Whether all workers that answer say that it is not there, and they are too many to be the job's bad ones.
   Future<bool> NoWorkerFindsMarker(const Plan& plan);
   Future<bool> NoWorkerFindsInputs(const Plan& plan);
   // Whether one of them takes over.
   Future<bool> AskStandbys(Request::Submit submit, Life asker);
 
-  // The job has met a passing fault. A dead mount gives those for ever, so its paths are watched for a while.
+  // The job has met a passing fault. A dead mount or route gives those for ever, so its paths are watched.
   void SuspectSharesOf(const JobSpec& spec);
   // One that has long failed every look, or nothing.
   std::string DeadUrl() const;
 
  private:
-  struct Suspect {
-    double since = 0;
-    double named_at = 0;
-    double failed_at = 0;
-  };
-
   struct Tally {
     std::optional<std::string> own_finding;  // Nothing: any will do.
     std::set<Address> answered;
@@ -86,7 +81,6 @@ class SecondOpinions {
   // Throws UnsharedFolder if most workers find an input that this coordinator does not.
   Future<> RequireSharedInputs(JobSpec spec);
   Future<std::set<Address>> Standbys();
-  Detached WatchSuspects();
   Detached Look(Address asker, OpinionQuestion question);
   Detached TryToAdmit(Address leader, OpinionQuestion question);
 
@@ -101,7 +95,8 @@ class SecondOpinions {
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;
-  std::map<std::string, Suspect> suspects_;
+  TableWatch suspects_{runtime_,
+                       {.looks_at_once = 1, .pause_seconds = kRenewSeconds, .dead_seconds = kReliefSeconds}};
   Scope scope_{runtime_};
 };
 

@@ -36,6 +36,7 @@ class Stint {
   // last call.
   bool IsStalled(double seconds);
   bool goes_well() const { return !job_.faulty_since && !job_.shortage && stall_.seconds == 0; }
+  bool may_be_held_up() const { return stall_.seconds > kReliefSeconds; }
 
  private:
   Detached MarkAgainOrFail();

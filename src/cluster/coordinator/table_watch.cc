@@ -1,0 +1,50 @@
+#include "cluster/coordinator/table_watch.h"
+
+#include "store/url.h"
+
+namespace nearjoin {
+
+void TableWatch::Suspect(const std::string& url, const std::string& file) {
+  const auto [table, is_new] = watched_.try_emplace(url);
+  table->second.file = file;
+  table->second.named_at = runtime_.Now();
+  if (is_new) LookLater(url);
+}
+
+void TableWatch::LookLater(const std::string& url) {
+  scope_.After(pace_.pause_seconds, [this, url] {
+    due_.push_back(url);
+    if (looks_ < pace_.looks_at_once) LookAtDue();
+  });
+}
+
+Detached TableWatch::LookAtDue() {
+  for (++looks_; !due_.empty();) {
+    const std::string url = std::move(due_.front());
+    due_.pop_front();
+    Watched& table = watched_.at(url);
+    const double began = runtime_.Now();
+    if (began - table.named_at >= 2 * kReliefSeconds) {
+      watched_.erase(url);
+      dead_.erase(url);
+      continue;
+    }
+    const uint64_t overloads = runtime_.store().TimesOverloaded();
+    bool fails = false;
+    try {
+      co_await scope_.Try([&store = runtime_.store(), url, file = table.file] {
+        return file.empty() ? store.Stat(url).has_value() : store.Get(file).has_value();
+      });
+    } catch (const Error& error) {
+      const bool is_only_busy = IsS3(url) && runtime_.store().TimesOverloaded() > overloads;
+      fails = error.kind() == ErrorKind::kUnavailable && !is_only_busy;
+    }
+    table.failing_since = fails ? std::optional(table.failing_since.value_or(began)) : std::nullopt;
+    if (!fails) dead_.erase(url);
+    if (fails && runtime_.Now() - *table.failing_since >= pace_.dead_seconds) dead_.insert(url);
+    LookLater(url);
+  }
+  --looks_;
+}
+
+}  // namespace nearjoin
