@@ -15,6 +15,8 @@ namespace {
 
 // In the metadata of a column that no file has yet.
 constexpr const char* kUnwrittenKey = "nearjoin.unwritten";
+// In that of a column whose lists have had no item yet, so that text stands in for their type.
+constexpr const char* kUntypedItemsKey = "nearjoin.untypedItems";
 // In that of a column with durations.
 constexpr const char* kUnitsKey = "nearjoin.units";
 
@@ -116,7 +118,35 @@ bool MayHold(const arrow::DataType& stored, const arrow::DataType& own) {
   return (arrow::is_numeric(stored) && arrow::is_numeric(own)) || (is_exact(stored) && is_exact(own));
 }
 
+bool HasAsManyListLevels(const arrow::DataType& own, const arrow::DataType& stored) {
+  return stored.id() == arrow::Type::STRING ||
+         (stored.id() == arrow::Type::LIST && own.id() == arrow::Type::LIST &&
+          HasAsManyListLevels(*own.field(0)->type(), *stored.field(0)->type()));
+}
+
+bool MayTakeType(const Json& field, const arrow::DataType& type) {
+  if (IsUnwritten(field)) return true;
+  const auto stored = ToField(field)->type();
+  return MetadataOf(field).contains(kUntypedItemsKey) && stored->id() == arrow::Type::LIST &&
+         HasAsManyListLevels(type, *stored);
+}
+
+// `source` is the column as a partition's input had it.
+void NoteWritten(Json& field, const arrow::Field& source) {
+  if (IsListOfNulls(*source.type())) {
+    if (IsUnwritten(field)) field["metadata"][kUntypedItemsKey] = true;
+  } else if (!IsNull(source) && MetadataOf(field).contains(kUntypedItemsKey)) {
+    field["metadata"].erase(kUntypedItemsKey);
+  }
+  if (IsUnwritten(field)) field["metadata"].erase(kUnwrittenKey);
+}
+
 }  // namespace
+
+bool IsListOfNulls(const arrow::DataType& type) {
+  if (!arrow::is_list_like(type.id()) && !arrow::is_list_view(type.id())) return false;
+  return type.field(0)->type()->id() == arrow::Type::NA || IsListOfNulls(*type.field(0)->type());
+}
 
 bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column) {
   if (IsNull(*column)) return true;
@@ -179,19 +209,20 @@ void RequireNoRules(const std::string& table_schema, const std::string& url) {
 std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, const Joining& joining,
                        const std::string& url) {
   Json table = FieldsOf(table_schema);
-  for (const auto& column : columns.fields()) {
+  for (size_t i = 0; i < columns.fields().size(); ++i) {
+    const auto& column = columns.fields()[i];
     auto stored = Find(table, column->name());
     if (stored == table.end()) {
       stored = table.insert(stored, ToJson(column));
       (*stored)["metadata"][kUnwrittenKey] = true;
     } else if (joining.has_files && !IsNull(*column) && !ToField(*stored)->Equals(column)) {
-      if (!IsUnwritten(*stored) || stored->at("name") != column->name()) {
+      if (!MayTakeType(*stored, *column->type()) || stored->at("name") != column->name()) {
         throw MisfitError(column->ToString(), ToField(*stored)->ToString(), url);
       }
       (*stored)["type"] = ToJson(column).at("type");
     }
-    if (joining.has_files && !IsNull(*column) && IsUnwritten(*stored))
-      (*stored)["metadata"].erase(kUnwrittenKey);
+    if (joining.has_files && !IsNull(*column))
+      NoteWritten(*stored, i < joining.source_columns.size() ? *joining.source_columns[i] : *column);
   }
   for (const auto& [name, units] : joining.units) {
     const auto stored = Find(table, name);

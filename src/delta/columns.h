@@ -13,6 +13,9 @@
 
 namespace nearjoin::delta {
 
+// Delta has no such type, so the files hold lists of text.
+bool IsListOfNulls(const arrow::DataType& type);
+
 // `stored` is storable. An integer or a decimal that turns out too large fails the job when it is written.
 bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column);
 
@@ -33,10 +36,11 @@ Units UnitsOf(const arrow::Schema& columns);
 void RequireNoRules(const std::string& table_schema, const std::string& url);
 
 // The table's schema once a partition with these columns has joined it. Until some file has a column, a later
-// partition may give it another type. Throws kUsage if they do not fit.
+// partition may give it another type, and so too the items of its lists. Throws kUsage if they do not fit.
 struct Joining {
   bool has_files = true;
   Units units;
+  arrow::FieldVector source_columns;  // As in a Publication.
 };
 std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, const Joining& joining,
                        const std::string& url);

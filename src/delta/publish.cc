@@ -93,9 +93,11 @@ bool IsPartitioned(const Publication& publication) { return !publication.partiti
 std::string NextSchema(const std::string& url, const State& state, const Publication& publication) {
   const std::string schema = Describe(state).schema;
   if (!IsPartitioned(publication)) return ReplaceColumns(schema, *publication.schema);
-  const std::string joined =
-      AddColumns(schema, *publication.schema,
-                 {.has_files = !publication.files.empty(), .units = publication.units}, url);
+  const std::string joined = AddColumns(schema, *publication.schema,
+                                        {.has_files = !publication.files.empty(),
+                                         .units = publication.units,
+                                         .source_columns = publication.source_columns},
+                                        url);
   return AddColumns(joined, arrow::Schema({arrow::field(publication.partition_key, arrow::utf8())}), {}, url);
 }
 

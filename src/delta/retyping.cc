@@ -2,6 +2,7 @@
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
+#include <arrow/scalar.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
 #include <arrow/util/config.h>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/arrow_status.h"
 #include "base/hash.h"
 #include "delta/log.h"
 #include "delta/ownership.h"
@@ -37,10 +39,13 @@ bool Fits(const PinnedOutput& table, const std::string& url, const Publication& 
   }
 }
 
-// Delta has no such type, so the files hold lists of text.
-bool IsListOfNulls(const arrow::DataType& type) {
-  if (!arrow::is_list_like(type.id()) && !arrow::is_list_view(type.id())) return false;
-  return type.field(0)->type()->id() == arrow::Type::NA || IsListOfNulls(*type.field(0)->type());
+// Whether the row has anything but nulls and lists.
+bool HasItem(const arrow::Array& values, int64_t row) {
+  if (values.IsNull(row)) return false;
+  if (!arrow::is_list(values.type_id())) return true;
+  const auto items = std::static_pointer_cast<arrow::BaseListScalar>(Unwrap(values.GetScalar(row)))->value;
+  return std::ranges::any_of(std::views::iota(int64_t{0}, items->length()),
+                             [&](int64_t item) { return HasItem(*items, item); });
 }
 
 Names UntypedIn(const Json& add) {
@@ -69,12 +74,16 @@ void NoteUntyped(Json& add, const arrow::Schema& columns) {
 
 Publication Retyping::Fitted(const PinnedOutput& table) {
   Publication fitted = publication_;
-  const Names blanks = Among(UntypedIn(*fitted.schema), WrittenColumns(table.schema));
+  const Names written = WrittenColumns(table.schema);
+  const Names blanks = Among(UntypedIn(*fitted.schema), written);
   if (blanks.empty() && Fits(table, url_, fitted)) return fitted;
   arrow::FieldVector columns = publication_.schema->fields();
   for (size_t i = 0; i < publication_.source_columns.size(); ++i) {
     const auto& source = publication_.source_columns[i];
-    if (IsListOfNulls(*source->type())) columns.at(i) = source;
+    const bool has_null_lists =
+        source->type()->id() == arrow::Type::NA && columns.at(i)->type()->id() == arrow::Type::LIST;
+    if (IsListOfNulls(*source->type()) || (has_null_lists && written.contains(source->name())))
+      columns.at(i) = source;
   }
   columns = FitColumns(arrow::Schema(columns), table.schema)->fields();
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -97,14 +106,16 @@ std::map<State::Files::key_type, NewFile> Retyping::WithoutStandIns(const State&
   const Names written = WrittenColumns(schema);
   const Names written_before = WrittenColumns(earlier);
   arrow::FieldVector stand_ins;
+  arrow::FieldVector lists;  // Those whose items get their type.
   arrow::FieldVector columns;
   for (const auto before = ParseSchema(earlier); const auto& column : before->fields()) {
     if (column->name() == publication_.partition_key) continue;
     columns.push_back(after->GetFieldByName(column->name()));
     if (written.contains(column->name()) && !written_before.contains(column->name()))
       stand_ins.push_back(column);
+    if (written_before.contains(column->name()) && !column->Equals(columns.back())) lists.push_back(column);
   }
-  if (stand_ins.empty()) return {};
+  if (stand_ins.empty() && lists.empty()) return {};
   // As in the job's own files, with any others last.
   std::ranges::stable_sort(columns, {}, [&](const auto& column) {
     return static_cast<size_t>(publication_.schema->GetFieldIndex(column->name()));
@@ -128,7 +139,7 @@ std::map<State::Files::key_type, NewFile> Retyping::WithoutStandIns(const State&
       if (!changes && !left_out.contains(column->name())) continue;
       const auto look = std::pair(key, column->name());
       if (MayHaveStandIns(key.first) && !contents_.contains(look))
-        contents_.emplace(look, ContentOf(key.first, add, column));
+        contents_.emplace(look, ContentOf(key.first, add, column, &arrow::Array::IsValid));
       const Content content = MayHaveStandIns(key.first) ? contents_.at(look) : Content::kAbsent;
       if (changes && content == Content::kValues)
         throw MisfitError(own->ToString(), column->ToString(), url_);
@@ -136,7 +147,14 @@ std::map<State::Files::key_type, NewFile> Retyping::WithoutStandIns(const State&
         original.blanks.insert(column->name());
       original.has_stand_in |= changes && content == Content::kNulls;
     }
-    if (!original.blanks.empty()) originals[key] = std::move(original);
+    for (const auto& column : lists) {
+      const auto look = std::pair(key, column->name());
+      if (!items_.contains(look)) items_.emplace(look, ContentOf(key.first, add, column, HasItem));
+      if (items_.at(look) == Content::kValues)
+        throw MisfitError(after->GetFieldByName(column->name())->ToString(), column->ToString(), url_);
+      original.has_stand_in |= items_.at(look) == Content::kNulls;
+    }
+    if (original.has_stand_in || !original.blanks.empty()) originals[key] = std::move(original);
   }
   std::map<State::Files::key_type, NewFile> copies;
   for (const auto& [key, original] : originals) {
@@ -160,7 +178,8 @@ void Retyping::RequireCopies() const {
 }
 
 Retyping::Content Retyping::ContentOf(const std::string& path, const Json& add,
-                                      const std::shared_ptr<arrow::Field>& column) const {
+                                      const std::shared_ptr<arrow::Field>& column,
+                                      const HasValue& has_value) const {
   const auto vector = add.find("deletionVector");
   const std::vector<uint64_t> deleted =
       ReadDeletedRows(store_, url_, vector == add.end() ? "" : vector->dump());
@@ -172,7 +191,7 @@ Retyping::Content Retyping::ContentOf(const std::string& path, const Json& add,
                 content = std::max(content, Content::kNulls);
                 for (int64_t row = 0; values->null_count() < values->length() && row < values->length();
                      ++row) {
-                  if (values->IsValid(row) && !std::ranges::binary_search(deleted, first_row + row))
+                  if (has_value(*values, row) && !std::ranges::binary_search(deleted, first_row + row))
                     content = Content::kValues;
                 }
                 first_row += rows.num_rows();

@@ -84,7 +84,8 @@ class TableOutput : public Output {
     // A deposed leader may have decided on the parts of an earlier revision of the plan.
     if (!outcome.partition_schema().empty())
       publication.schema = delta::ParseSchema(outcome.partition_schema());
-    if (plan_.spec().has_partition()) publication.source_columns = ResultColumns(plan_)->fields();
+    if (plan_.spec().has_partition())
+      publication.source_columns = WithoutStandInTypes(plan_, *arrow::schema({}))->fields();
     publication.now_ms = now_us / 1000;
     publication.notes = NotesOf(plan_);
     publication.notes[kReportNote] = ToJson(status.report());

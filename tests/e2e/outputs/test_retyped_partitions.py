@@ -394,3 +394,34 @@ def test_a_narrow_decimal_goes_into_wider_integers(nearjoin, night, tmp_path):
     nearjoin.run(*night(2, value=narrow("-3.0")))
     assert "cannot write column" in nearjoin.run(*night(3, value=narrow("3.5")), code=INPUT).stderr
     assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == [1, -3]
+
+
+@pytest.mark.parametrize("item", [7, "a", Decimal("1.5"), [0.5], {"a": 1}], ids=str)
+def test_lists_get_their_type_from_the_first_night_with_items(nearjoin, night, tmp_path, item):
+    nights = [[None], [[], None, [None]], [None], [[]], [[item]], [[]]]
+    nearjoin.run(*night(0, other=[1]))
+    for day, value in enumerate(nights, 1):
+        nearjoin.run(*night(day, value=value))
+    assert "the result has the column" in nearjoin.run(*night(9, value=[[True]]), code=USAGE).stderr
+    expected = [None, *(value for values in nights for value in values)]
+    assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == expected
+
+
+def test_only_lists_without_items_are_retyped(nearjoin, night, tmp_path):
+    nearjoin.run(*night(1, value=[[]]))
+    assert "the result has the column" in nearjoin.run(*night(2, value=[7]), code=USAGE).stderr
+    rows = DeltaTable(tmp_path / "out").to_pyarrow_table()
+    edited = pa.Table.from_pylist([rows.to_pylist()[0] | {"query_value": ["007"]}], rows.schema)
+    write_deltalake(tmp_path / "out", edited, mode="append")
+    assert "the result has the column" in nearjoin.run(*night(2, value=[[7]]), code=USAGE).stderr
+    assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["query_value"].to_pylist()) == [[], ["007"]]
+
+
+@pytest.mark.parametrize(("slow", "quick"), [(None, [7]), ([], [7]), ([7], []), ([7], [8])])
+def test_lists_get_their_type_while_another_night_runs(nearjoin, night, tmp_path, slow, quick):
+    nearjoin.run(*night(0, value=[[]]))
+    paused = defects.paused_after(nearjoin, defects.A_PART, *night(1, value=[slow]))
+    nearjoin.run(*night(2, value=[quick]))
+    paused.send_signal(signal.SIGCONT)
+    assert paused.wait(TIMEOUT_SECONDS) == 0, paused.stderr.read()
+    assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == [[], slow, quick]
