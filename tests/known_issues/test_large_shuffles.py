@@ -24,7 +24,7 @@ def test_a_base_in_time_order_keeps_the_shuffle_small(nearjoin, tmp_path, trigge
         random = np.random.default_rng(0)
         old, new = random.normal(size=(2, 512))
         queries, base = new + random.normal(0, 0.02, (600, 512)), np.linspace(old, new, 16_000)
-        vectors = queries, base if trigger else random.normal(size=base.shape)
-        join = [*write_inputs(tmp_path, *map(make_table, vectors), row_group_size=20), "-k", K]
-        reports = [nearjoin.json(*join, "--stripes", 180, "--stripe-by", "chunks") for _ in range(5)]
+        join = [*write_inputs(tmp_path, make_table(queries), make_table(base), row_group_size=20), "-k", K]
+        join += ["--stripes", 180 if trigger else 8, "--stripe-by", "chunks"]
+        reports = [nearjoin.json(*join) for _ in range(5)]
     assert max(report["shuffled_candidates"] for report in reports) <= 12 * K * len(queries)
