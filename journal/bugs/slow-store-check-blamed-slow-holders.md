@@ -14,3 +14,9 @@ The test has since got its run among unequal workers back as well, with every ch
 So if only that run fails, and only for extra copies, look at whether their holders were slow.
 
 Two more store calls in a retry's admission later made it fail again. Seeds 0 to 7 then gave extra copies in four runs with the slow store, and in one without.
+
+**The second fix.** The run among unequal workers still passed only by its seed. Of seeds 0 to 14, two made copies with the slow store, two made them undisturbed, and one sent a tile again after the graceful stop.
+Each copied stripe had long been ready on both holders, whose speeds together were under the mean. The manual promises such copies, so the product is unchanged.
+
+`SlowHolders` now counts, from the messages and the machines' true speeds, the copies of a stripe that slow holders had loaded, and the tiles that a slow holder still had. The checks forbid all others.
+Among equal workers it counts nothing, so there they forbid every one, as before. One test runs eight seeds of each kind, in place of the two tests.

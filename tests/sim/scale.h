@@ -64,14 +64,17 @@ struct Figures {
   uint64_t slow_downs = 0;
   uint64_t blocks_redone = 0;  // The counters include reads that were redone.
   int sat_out = 0;
+  // See SlowHolders.
+  uint64_t copies_for_slow_holders = 0;
+  uint64_t tiles_from_slow_holders = 0;
   Counters counters;
 };
 
 // The blow falls at `share` of the ideal time. The result is checked against brute force.
 Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0);
 
-// With a tenth of the store's speed. It fails if that takes over ten times as long, or makes more work.
-// Among unequal workers, a slow holder rightly gets an extra copy with about one seed in eight.
+// With a tenth of the store's speed. It fails if that takes over ten times as long, or makes more work
+// than slow holders cause.
 Figures RunWithSlowStore(Scale scale, bool has_equal_workers = true);
 // Empty if the leader stayed, lost just that quarter, and had no other worker sit out.
 std::string CheckLostQuarter(const Scale& scale, const Figures& figures);

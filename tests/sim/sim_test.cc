@@ -175,28 +175,16 @@ TEST_F(Simulator, ALateSilentQuarterOfAThousandCostsNeitherTheLeaderNorASoundWor
 }
 
 TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
-  const Scale scale{.workers = 32,
-                    .queries = 200'000,
-                    .link_bytes_per_second = 200e6,
-                    .store_bytes_per_second = 450e6,
-                    .store_requests = 4800};
-  EXPECT_EQ(RunWithSlowStore(scale).failure, "");
-  EXPECT_EQ(RunWithSlowStore(scale, /*has_equal_workers=*/false).failure, "");
-  EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
-}
-
-// Among unequal workers, some seeds rightly copy a slow holder's stripe, or offer a late tile again.
-TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoringWithAnySeed) {
-  Pool(std::thread::hardware_concurrency()).ParallelFor(8, [](size_t seed) {
-    Scale scale{.workers = 32,
-                .queries = 200'000,
-                .has_equal_workers = true,
-                .link_bytes_per_second = 200e6,
-                .store_bytes_per_second = 450e6,
-                .store_requests = 4800};
-    scale.seed = seed;
-    EXPECT_EQ(RunWithSlowStore(scale).failure, "") << seed;
-    EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "") << seed;
+  Pool(std::thread::hardware_concurrency()).ParallelFor(16, [](size_t run) {
+    const Scale scale{.workers = 32,
+                      .queries = 200'000,
+                      .has_equal_workers = run % 2 == 0,
+                      .seed = run / 2,
+                      .link_bytes_per_second = 200e6,
+                      .store_bytes_per_second = 450e6,
+                      .store_requests = 4800};
+    EXPECT_EQ(RunWithSlowStore(scale, scale.has_equal_workers).failure, "") << run;
+    EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "") << run;
   });
 }
 
