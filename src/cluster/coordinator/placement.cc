@@ -26,6 +26,7 @@ constexpr double kSlowShare = 1.0 / 6;
 constexpr size_t kFewLoading = 16;  // One worker in so many.
 constexpr double kAnyLoad = std::numeric_limits<double>::max();
 constexpr uint32_t kFewestGroups = 3;  // For each worker, so that their loads can still be evened.
+constexpr uint32_t kMostCopiesInShortLives = 3;
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -76,7 +77,7 @@ void Placement::Remove(const Address& worker) {
   for (const uint32_t index : held_[worker]) copies_[index].erase(worker);
   held_.erase(worker);
   retiring_.erase(worker);
-  joined_at_.erase(worker);
+  if (const auto joined = joined_at_.extract(worker)) leaver_joined_at_ = joined.mapped();
   changed_.erase(worker);
   speeds_.erase(worker);
   stragglers_.erase(worker);
@@ -202,9 +203,11 @@ void Placement::Fill(double now, bool parts_cohorts) {
     // With one copy, claims could not move its work away from a slow holder.
     return static_cast<double>(useful) < std::max<double>(wanted(index), std::min(2U, layout_.copies()));
   };
+  const uint32_t copies =
+      std::clamp(layout_.copies(), 1U, are_lives_short_ ? kMostCopiesInShortLives : UINT32_MAX);
   // A fleet that has outgrown its plan would otherwise load many copies of each stripe, in every pass.
-  const size_t share = std::min<size_t>(
-      layout_.stripes_per_worker(), DivideUp(copies_.size() * std::max(layout_.copies(), 1U), held_.size()));
+  const size_t share =
+      std::min<size_t>(layout_.stripes_per_worker(), DivideUp(copies_.size() * copies, held_.size()));
   const double mean_speed = MeanSpeed();
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
@@ -348,6 +351,10 @@ void Placement::Repair(double now, bool is_churned) {
   awaits_replacement_ = are_fewer && is_churned && now - lost_at_ < kPingSeconds;
   needs_repair_ |= awaited && !awaits_replacement_;
   if (!awaits_replacement_) placed_among_ = held_.size();
+  // Smaller shares load sooner, so only the end of the churn brings the full ones back.
+  const bool were_lives_short = are_lives_short_;
+  are_lives_short_ = is_churned && (were_lives_short || now - leaver_joined_at_ < 2 * load_seconds_);
+  needs_repair_ |= were_lives_short && !are_lives_short_;
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
   FillHomes(now);
   if (is_churned) Fill(now, /*parts_cohorts=*/true);

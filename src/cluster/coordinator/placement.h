@@ -40,7 +40,7 @@ class Placement {
   void Weigh(std::span<const float> loads);
   // Gives new workers their stripes, and more copies to stripes that have too few for their load.
   // Under churn it waits a moment for a replacement. Workers that came together then tend to go together, so
-  // they get different stripes if they can.
+  // they get different stripes if they can. If loading takes half of their lives, they get fewer.
   void Repair(double now, bool is_churned = false);
 
   // Takes each worker's Heartbeat::waits. A stripe is also waited for while most workers are idle, and none
@@ -128,6 +128,8 @@ class Placement {
   bool awaits_replacement_ = false;
   double lost_at_ = -INFINITY;
   std::map<Address, double> joined_at_;
+  double leaver_joined_at_ = -INFINITY;  // Of the worker that left last.
+  bool are_lives_short_ = false;
   uint32_t reloads_ = 0;
   std::vector<double> blocking_since_;  // By index.
   double load_seconds_;                 // Of recent copies.

@@ -124,6 +124,26 @@ TEST(Placement, WorkersThatAllCameTogetherGetTheirSharesUnderChurn) {
   EXPECT_THAT(Copies(placement), ElementsAre(4, 4));
 }
 
+TEST(Placement, SharesAreSmallerFromAShortLifeUntilTheChurnEnds) {
+  Layout layout = LayoutOf(8, 8, 8);
+  layout.set_copies(8);
+  layout.set_stripe_seconds(1);
+  Placement placement(layout, 0, 1);
+  AddWorkers(placement, 8);
+  const auto share_of_replacement = [&](const Address& worker, double now, bool is_churned) {
+    placement.Remove(worker);
+    placement.Add(worker, {}, now);
+    placement.Repair(now, is_churned);
+    return StripesOf(placement, worker).size();
+  };
+  EXPECT_EQ(share_of_replacement("w0", 1, /*is_churned=*/false), 8);
+  EXPECT_EQ(share_of_replacement("w0", 100, /*is_churned=*/true), 8);
+  EXPECT_EQ(share_of_replacement("w0", 101, /*is_churned=*/true), 3);
+  EXPECT_EQ(share_of_replacement("w1", 200, /*is_churned=*/true), 3);
+  placement.Repair(300, /*is_churned=*/false);
+  EXPECT_THAT(Copies(placement), Each(8));
+}
+
 TEST(Placement, WaitsASecondForReplacementsOnlyUnderChurn) {
   Placement placement(LayoutOf(8, 1, 2), 0, 1);
   AddWorkers(placement, 8);

@@ -18,7 +18,6 @@ class ShortLivesTest : public CoordinatorTest {
     each.spec.set_nprobe(6);
     each.spec.mutable_tuning()->set_block_rows(4);
     each.spec.mutable_tuning()->set_stripes(kWorkers);
-    world.weather.compute_seconds = 0.45;
     const double start = world.timeline.now();
     Submit(each, "/out/" + each.id, rows.url);
     const auto has_committed = [&] { return auditor.Published(each.id).has_value(); };
@@ -32,13 +31,26 @@ class ShortLivesTest : public CoordinatorTest {
     }
     return world.timeline.now() - start;
   }
+
+  // As a multiple of the undisturbed time, up to `most`. Each load of a stripe is one computation.
+  double Slowdown(double compute_seconds, double most) {
+    world.weather.compute_seconds = compute_seconds;
+    const double undisturbed = SecondsOfApprox(job, /*replaces_workers=*/false, 600);
+    EXPECT_TRUE(auditor.Published(job.id));
+    return SecondsOfApprox(later, /*replaces_workers=*/true, most * undisturbed) / undisturbed;
+  }
 };
 
+// The plan gives each worker all eight stripes.
+TEST_F(ShortLivesTest, WorkersDoNotSpendMostOfTheirLivesOnSpareCopies) { EXPECT_LE(Slowdown(0.45, 2), 1.5); }
+
+TEST_F(ShortLivesTest, AJobGoesOnIfThePlannedShareTakesLongerToLoadThanAWorkerLives) {
+  EXPECT_LE(Slowdown(0.55, 2), 1.5);
+}
+
 // Expected to fail: see the README. A fix makes this test fail until it asks for less time.
-TEST_F(ShortLivesTest, KnownIssueWorkersThatLiveFourSecondsSlowAnApproximateJoin) {
-  const double undisturbed = SecondsOfApprox(job, /*replaces_workers=*/false, 600);
-  ASSERT_TRUE(auditor.Published(job.id));
-  EXPECT_GT(SecondsOfApprox(later, /*replaces_workers=*/true, 2 * undisturbed), 1.5 * undisturbed);
+TEST_F(ShortLivesTest, KnownIssueAJobHardlyMovesIfEvenASmallShareTakesMostOfALifeToLoad) {
+  EXPECT_GT(Slowdown(1, 3), 2.5);
 }
 
 }  // namespace
