@@ -20,3 +20,5 @@ Each copied stripe had long been ready on both holders, whose speeds together we
 
 `SlowHolders` now counts, from the messages and the machines' true speeds, the copies of a stripe that slow holders had loaded, and the tiles that a slow holder still had. The checks forbid all others.
 Among equal workers it counts nothing, so there they forbid every one, as before. One test runs eight seeds of each kind, in place of the two tests.
+
+Among equal workers, one seed in 40 lost a tile in the graceful stop. The simulator ended a worker while its last answer was still on its link, where a real host first sends what it has queued, for up to 1 s. `World::Exit` now does the same.

@@ -30,7 +30,7 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
     case Blow::kStopQuarter:
       for (const Address& worker : std::span(workers).first(workers.size() / 4)) {
         world.at(worker).process->Drain(
-            [&world, worker] { world.timeline.After(0, [&world, worker] { world.Crash(worker); }); });
+            [&world, worker] { world.timeline.After(0, [&world, worker] { world.Exit(worker); }); });
       }
       break;
     case Blow::kRestartWorkers:

@@ -85,6 +85,18 @@ void World::Crash(const Address& address, Death death) {
   }
 }
 
+void World::Exit(const Address& address, double seconds) {
+  constexpr double kPollSeconds = 0.001;
+  const Machine& machine = at(address);
+  if (machine.process == nullptr) return;
+  const bool is_sending = std::ranges::any_of(connections_, [&](const auto& each) {
+    return &each.second.from == &machine && !each.second.queue.empty();
+  });
+  if (!is_sending || seconds <= 0) return Crash(address);
+  machine.process->Pause();
+  timeline.After(kPollSeconds, [=, this] { Exit(address, seconds - kPollSeconds); });
+}
+
 void World::CrashAll() {
   for (const Address& address : machines_ | std::views::keys) Crash(address);
 }

@@ -148,6 +148,8 @@ class World {
   void Start(const Address& address);
   void Crash(const Address& address, Death death = Death::kKilled);
   void CrashAll();
+  // Like a real host that stops, it first gives the messages that it has sent this long to leave.
+  void Exit(const Address& address, double seconds = 1);
 
   void Send(Machine& from, const Address& to, Message message);
   // Seconds since any part of a message went from the one to the present process of the other.
