@@ -38,3 +38,24 @@ for its own findings before it trusts kept stripes. S3 and Python were not timed
 | The same after a restart | 2.10, 1.92, 2.21 | 2.17, 2.22, 2.07 | 1.03 |
 
 Only the index build was slower in every run. Deleted rows, compressed Arrow and uploads were not timed.
+
+## With every part read back
+
+`06230792` and `e7e6bde4` ran in the same way on an idle host, with no cache, and with MinIO on the same machine. The digests were equal. Between them
+also lie the checksums of waiting inputs, freeing scratch on another thread, and the order of a small batch's visits.
+
+| Job | Seconds before | After | Ratio of medians |
+|---|---|---|---|
+| EXACT | 6.76, 6.58, 7.33 | 6.35, 6.92, 6.45 | 0.95 |
+| APPROX | 1.75, 1.72, 1.93 | 1.62, 1.85, 1.69 | 0.97 |
+| An index build | 2.78, 2.67, 2.92 | 3.17, 3.25, 3.10 | 1.14 |
+| APPROX through it | 1.72, 1.63, 1.74 | 1.74, 1.92, 1.61 | 1.01 |
+| EXACT for 500 queries, on the cluster | 0.48, 0.54, 0.53 | 0.53, 0.56, 0.57 | 1.06 |
+| EXACT there | 7.37, 7.29, 7.18 | 7.61, 7.89, 6.87 | 1.04 |
+| APPROX there | 2.39, 2.31, 2.45 | 2.49, 2.65, 2.41 | 1.04 |
+| The same with `--force-scratch` | 2.45, 2.65, 2.73 | 2.50, 2.80, 2.56 | 0.97 |
+| An index build there | 1.89, 1.97, 1.93 | 2.37, 2.53, 2.41 | 1.25 |
+| The same, to S3 | 2.73, 3.42, 3.48 | 3.37, 3.82, 3.65 | 1.07 |
+| APPROX there with k = 100, to S3 | 3.70, 3.74, 3.63 | 4.01, 3.92, 3.85 | 1.06 |
+
+An index is as large as its base, so its build pays the most for the second read.

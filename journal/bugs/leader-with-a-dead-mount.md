@@ -12,3 +12,6 @@ the standbys as a hung one is. Only reads of file systems count, so a full disk 
 **Tests.** `ALeaderWhoseOutputDiesDuringAJobYields`, and the two of `HungShareTest` that begin with `OrADeadOne`.
 
 **Cost.** Those looks, while a job has a fault and there is a standby.
+
+**A mount that still answers `stat`.** An independent test of this fix injected the errors into every other call, and no standby took over. The look now
+also opens a file, for the leader and the standbys alike (`ALeaderWhoseDeadOutputStillAnswersAStatYields`).

@@ -14,17 +14,50 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kPieceBytes = 2 * kMiB;
+constexpr int kTriesOfARead = 8;
+
+// S3 has repeated the call already, and a silent share would be waited for again.
+bool FailsAtOnce(Store& store, const std::string& url) { return !IsS3(url) && store.UnansweredUrl().empty(); }
+
+// A lot has too many reads to start over for one.
+void Insist(Store& store, const std::string& url, const std::function<void()>& call) {
+  for (int tries = 1;; ++tries) {
+    try {
+      return call();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable || tries == kTriesOfARead || !FailsAtOnce(store, url))
+        throw;
+    }
+  }
+}
+
+// False if the file alone is unreadable.
+bool ReadPiece(Store& store, const ObjectInfo& file, uint64_t at, std::span<char> piece,
+               const std::string& witness) {
+  for (bool has_witness = false;; has_witness = true) {
+    try {
+      Insist(store, file.url, [&] { store.Read(file, at, piece); });
+      return true;
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable || witness.empty() || !FailsAtOnce(store, file.url) ||
+          !store.Get(witness))
+        throw;
+      if (has_witness) return false;
+    }
+  }
+}
 
 // Zero if it cannot be read whole.
-uint64_t StoredChecksum(Store& store, const std::string& root, const Part& part) {
+uint64_t StoredChecksum(Store& store, const std::string& root, const Part& part, const std::string& witness) {
   try {
-    const auto file = store.Stat(std::format("{}/{}", root, part.path()));
+    std::optional<ObjectInfo> file;
+    Insist(store, root, [&] { file = store.Stat(std::format("{}/{}", root, part.path())); });
     if (!file) return 0;
     uint32_t crc = 0;
     std::string piece;
     for (uint64_t at = 0; at < file->size; at += piece.size()) {
       piece.resize(std::min(kPieceBytes, file->size - at));
-      store.Read(*file, at, piece);
+      if (!ReadPiece(store, *file, at, piece, witness)) return 0;
       crc = Crc32(piece, crc);
     }
     return ChecksumOfPart(part, crc);
@@ -95,7 +128,8 @@ std::vector<PartLot> LotsOf(const Plan& plan, std::span<const Receipt> receipts)
   return lots;
 }
 
-std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& store_pool) {
+std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& store_pool,
+                                        const std::string& witness) {
   std::vector<const Part*> parts;
   for (const Receipt& receipt : lot.receipts()) {
     for (const Part& part : receipt.parts()) parts.push_back(&part);
@@ -103,7 +137,7 @@ std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& 
   std::vector<uint64_t> checksums(parts.size());
   store_pool.ParallelFor(std::min(kPartsReadAtOnce, parts.size()), [&](size_t lane) {
     for (size_t i = lane; i < parts.size(); i += kPartsReadAtOnce)
-      checksums[i] = StoredChecksum(store, lot.root(), *parts[i]);
+      checksums[i] = StoredChecksum(store, lot.root(), *parts[i], witness);
   });
   std::vector<Task> tasks;
   for (size_t next = 0; const Receipt& receipt : lot.receipts()) {

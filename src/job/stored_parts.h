@@ -22,7 +22,9 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
 
 // All of the job's own parts, in lots that any node can check without the plan.
 std::vector<PartLot> LotsOf(const Plan& plan, std::span<const Receipt> receipts);
-// Reads every byte.
-std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& store_pool);
+// Reads every byte. Given a `witness`, a file whose reads keep failing while that one's do not is damaged
+// too.
+std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& store_pool,
+                                        const std::string& witness = "");
 
 }  // namespace nearjoin

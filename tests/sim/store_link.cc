@@ -77,7 +77,7 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   if (const auto& refusal = defects.refusal) {
     throw Error(refusal->kind(), std::format("cannot {} {}: {}", verb, url, refusal->what()));
   }
-  if (is_in(defects.down)) throw NoAnswer(verb, url);
+  if (is_in(defects.down) && !(defects.caches_attributes && verb == "STAT")) throw NoAnswer(verb, url);
   if (is_in(defects.unmounted)) return *machine_.own_disk;
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
     throw Error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));

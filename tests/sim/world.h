@@ -70,6 +70,7 @@ struct Defects {
   std::string unmounted;  // Below this folder it sees its own disk, which starts empty.
   std::string read_only;
   std::string down;                      // Calls below this folder meet a passing fault.
+  bool caches_attributes = false;        // A stat is answered even there.
   std::string hung;                      // Calls below this folder wait for as long as it is named here.
   bool hangs_for_good = false;           // They wait even then, as when a share is mounted anew.
   std::optional<Error> refusal;          // Of every store call.

@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "cluster/coordinator/table_watch.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "plan/records.h"
@@ -124,7 +125,7 @@ Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
   const auto look = [&store = runtime_.store(), &pool = runtime_.store_pool(), state_url = state_url_, plea] {
     // The marker may be gone by now, which must not hide a share that hangs.
-    if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
+    if (!plea.silent_url().empty()) return ProbeStoreOf(store, plea.silent_url());
     if (store.Stat(plea.marker_url())) return;
     const std::optional<Plan> plan = Ledger(store, state_url).ReadPlan(plea.job_id());
     Require(plan && OpenOutput(store, *plan, pool)->FindPublished(), "a job's marker or its result");

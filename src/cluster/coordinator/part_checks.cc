@@ -1,13 +1,18 @@
 #include "cluster/coordinator/part_checks.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "job/commit.h"
 #include "job/stored_parts.h"
+#include "plan/folders.h"
 
 namespace nearjoin {
 namespace {
+
+// A file system that keeps checksums shows damage as a failed read, like a passing fault.
+constexpr double kUnreadableSeconds = 3 * kReliefSeconds;
 
 PartChecks::Found UnlessOutputIsLost(Store& store, const Plan& plan,
                                      const std::function<std::vector<Task>()>& find, bool is_repeat = false) {
@@ -51,11 +56,18 @@ Detached PartChecks::Run(std::shared_ptr<const std::vector<Receipt>> receipts) {
     const size_t lot = *(untaken_.empty() ? open_ : untaken_).begin();
     untaken_.erase(lot);
     const double began = runtime_.Now();
+    const auto has_long_failed = std::make_shared<std::atomic<bool>>();
     const Found found = co_await scope_.Persist(
-        [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = plan_, parts = lots_[lot]] {
-          return UnlessOutputIsLost(store, *plan, [&] { return TasksWithDamagedParts(store, parts, pool); });
+        [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = plan_, parts = lots_[lot],
+         has_long_failed] {
+          const std::string witness = *has_long_failed ? JobMarkerUrl(*plan) : "";
+          return UnlessOutputIsLost(store, *plan,
+                                    [&] { return TasksWithDamagedParts(store, parts, pool, witness); });
         },
-        failed_);
+        [this, began, has_long_failed](const Error& error) {
+          *has_long_failed = runtime_.Now() - began > kUnreadableSeconds;
+          failed_(error);
+        });
     if (!found) co_return Finish(found);
     longest_seconds_ = std::max(longest_seconds_, runtime_.Now() - began);
     damaged_.insert(damaged_.end(), found->begin(), found->end());

@@ -4,6 +4,15 @@
 
 namespace nearjoin {
 
+void ProbeStoreOf(Store& store, const std::string& url) {
+  const std::optional<ObjectInfo> file = store.Stat(url);
+  if (IsS3(url)) return;
+  // A dead mount may answer that from its cache, but opens nothing.
+  char byte = 0;
+  if (file && file->size > 0) store.Read(*file, 0, {&byte, 1});
+  if (!file) store.Get(url + "/.nearjoin-probe");
+}
+
 void TableWatch::Suspect(const std::string& url, const std::string& file) {
   const auto [table, is_new] = watched_.try_emplace(url);
   table->second.file = file;
@@ -33,7 +42,8 @@ Detached TableWatch::LookAtDue() {
     bool fails = false;
     try {
       co_await scope_.Try([&store = runtime_.store(), url, file = table.file] {
-        return file.empty() ? store.Stat(url).has_value() : store.Get(file).has_value();
+        if (file.empty()) ProbeStoreOf(store, url);
+        return file.empty() || store.Get(file);
       });
     } catch (const Error& error) {
       const bool is_only_busy = IsS3(url) && runtime_.store().TimesOverloaded() > overloads;

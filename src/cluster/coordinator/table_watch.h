@@ -11,6 +11,9 @@
 
 namespace nearjoin {
 
+// Throws unless the store of that table answers.
+void ProbeStoreOf(Store& store, const std::string& url);
+
 class TableWatch {
  public:
   struct Pace {

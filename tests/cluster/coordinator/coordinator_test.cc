@@ -269,6 +269,16 @@ TEST_F(CoordinatorTest, ALeaderWhoseOutputDiesDuringAJobYields) {
   EXPECT_EQ(Lease().address(), "second");
 }
 
+TEST_F(CoordinatorTest, ALeaderWhoseDeadOutputStillAnswersAStatYields) {
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.down = "/out";
+  world.at("first").defects.caches_attributes = true;
+  EXPECT_TRUE(CommitsWithin(60));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
 TEST_P(HungShareTest, OfAllCoordinatorsKeepsTheLeader) {
   for (const Address& coordinator : coordinators) world.at(coordinator).defects.hung = GetParam();
   Submit();

@@ -24,7 +24,6 @@ class PartChecksTest : public FourWorkers {
 
   PartChecksTest() {
     store.Put(JobMarkerUrl(plan), "");
-    const auto receipts = std::make_shared<std::vector<Receipt>>(kTasks);
     for (uint32_t task = 0; task < kTasks; ++task) {
       WrittenPart written{.crc = Crc32("rows")};
       written.part.set_path(PathOf(task));
@@ -55,6 +54,7 @@ class PartChecksTest : public FourWorkers {
     runtime.Advance(0);
   }
 
+  const std::shared_ptr<std::vector<Receipt>> receipts = std::make_shared<std::vector<Receipt>>(kTasks);
   PartChecks::Found found;
   std::unique_ptr<PartChecks> checks;
 };
@@ -91,6 +91,58 @@ TEST_F(PartChecksTest, TheBoundOnStoreCallsHolds) {
   ASSERT_THAT(asked, SizeIs(1));
   Answer(asked[0], true);
   EXPECT_THAT(Share({"a", "b", "c"}, kPartsReadAtOnce), SizeIs(1));
+}
+
+class UnreadablePartsTest : public PartChecksTest {
+ protected:
+  struct Share : MemoryStore {
+    std::function<bool(const std::string&)> fails;
+    void Reach(const std::string& url) const {
+      if (fails(url)) throw Error(ErrorKind::kUnavailable, "Input/output error");
+    }
+    std::optional<std::string> Get(const std::string& url) override {
+      Reach(url);
+      return MemoryStore::Get(url);
+    }
+    void Read(const ObjectInfo& file, uint64_t offset, std::span<char> out) override {
+      Reach(file.url);
+      MemoryStore::Read(file, offset, out);
+    }
+  };
+
+  void CheckFor(int seconds) {
+    for (const ObjectInfo& file : store.List("/out")) share.Put(file.url, store.Get(file.url).value());
+    ScriptedRuntime leader{"leader", share};
+    PartChecks on_share(
+        leader, plan, receipts, [this](PartChecks::Found tasks) { found = std::move(tasks); },
+        [](const Error&) {});
+    for (int second = 0; second < seconds; ++second) {
+      leader.Settle();
+      leader.Advance(1);
+    }
+  }
+
+  Share share;
+};
+
+TEST_F(UnreadablePartsTest, AFailedReadIsRepeatedAlone) {
+  share.fails = [reads = 0](const auto&) mutable { return ++reads % 3 == 0; };
+  CheckFor(1);
+  EXPECT_THAT(found, Optional(IsEmpty()));
+}
+
+TEST_F(UnreadablePartsTest, OneThatLongFailsBesideSoundFilesIsDamaged) {
+  share.fails = [&](const auto& url) { return url.ends_with(PathOf(9)); };
+  CheckFor(20);
+  EXPECT_FALSE(found);
+  CheckFor(60);
+  EXPECT_THAT(found, Optional(ElementsAre(Property(&Task::index, 9))));
+}
+
+TEST_F(UnreadablePartsTest, AnOutageDamagesNone) {
+  share.fails = [](const auto&) { return true; };
+  CheckFor(200);
+  EXPECT_FALSE(found);
 }
 
 }  // namespace
