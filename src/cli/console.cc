@@ -6,9 +6,12 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <iostream>
+
+#include "base/process_limits.h"
 
 namespace nearjoin {
 namespace {
@@ -91,6 +94,8 @@ void Console::ExitOnUncaughtLackOfMemory() const {
   static const std::terminate_handler usual = std::set_terminate([] {
     try {
       if (std::current_exception()) throw;
+      // libstdc++ loses an exception that meets a `noexcept` of its own, as in a directory_iterator.
+      if (errno == ENOMEM && HasMemoryLimit()) ExitWithoutAllocating(console->json);
     } catch (const std::exception& exception) {
       if (IsLackOfMemory(exception)) ExitWithoutAllocating(console->json);
     } catch (...) {
