@@ -6,7 +6,7 @@
 
 **Cause.** Only the cluster's records said which versions its jobs read.
 
-**Fix.** Before its plan is stored, a job puts a note in each of nearjoin's tables that it reads (`job/readers`). The name has the version, so
+**Fix.** A job puts a note in each of nearjoin's tables that it reads (`job/readers`). The name has the version, so
 `clean` needs nothing else. A note stops counting only once the records show that its run is over. It keeps one version and none of the later
 ones, so a lost cluster cannot stop all cleaning.
 

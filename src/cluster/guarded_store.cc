@@ -24,8 +24,6 @@ void RunProof(const std::function<void()>& proof) {
 
 }  // namespace
 
-std::string IdentityUrl(const std::string& state_url) { return state_url + "/identity"; }
-
 void GuardedStore::Expect(std::string identity) {
   const std::lock_guard lock(mutex_);
   identity_ = std::move(identity);

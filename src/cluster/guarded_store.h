@@ -8,11 +8,10 @@
 #include <optional>
 #include <string>
 
+#include "job/identity.h"
 #include "store/store.h"
 
 namespace nearjoin {
-
-std::string IdentityUrl(const std::string& state_url);
 
 class GuardedStore final : public Store {
  public:

@@ -17,6 +17,8 @@ inline constexpr const char* kCompanionRoot = "_data";
 inline constexpr const char* kStateFolder = "_nearjoin";
 // Lists of the files that a clean-up is about to delete.
 inline constexpr const char* kDoomedFolder = "_data/.doomed";
+// How the notes of job/readers.h begin.
+inline constexpr const char* kReadingNoteStem = "_data/.version-";
 // Makes plain Parquet readers fail on the folder, where they would silently mix its versions.
 inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
 
@@ -30,6 +32,10 @@ inline constexpr const char* kCompanionsProperty = "nearjoin.companions";
 inline std::string DataFolder(const std::string& job_id) { return std::format("{}/{}", kDataRoot, job_id); }
 inline std::string CompanionFolder(const std::string& job_id) {
   return std::format("{}/{}", kCompanionRoot, job_id);
+}
+
+inline bool IsReadingNote(const std::string& url) {
+  return url.find(std::format("/{}", kReadingNoteStem)) != std::string::npos;
 }
 
 inline std::string LogFileUrl(const std::string& table_url, int64_t version, const char* suffix = "json") {

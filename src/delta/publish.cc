@@ -70,6 +70,7 @@ std::optional<std::string> FindStranger(Store& store, const std::string& url) {
     static const std::regex late_entry(R"((?!0{20})\d{20}\.json)");
     for (const std::string& inner : store.ListNames(path)) {
       if (name == kLogFolder && std::regex_match(inner, late_entry)) continue;
+      if (IsReadingNote(std::format("/{}/{}", name, inner))) continue;
       if (name == kLogFolder || store.Stat(std::format("{}/{}", path, inner)))
         return std::format("{}/{}", name, inner);
     }

@@ -14,7 +14,6 @@
 #include "job/origin.h"
 #include "job/output.h"
 #include "job/output_guards.h"
-#include "job/readers.h"
 #include "job/replanning.h"
 #include "job/turn.h"
 #include "plan/folders.h"
@@ -343,7 +342,6 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   Plan accepted;
   try {
     OpenOutput(store, draft, store_pool)->Prepare();
-    WriteReadingNotes(store, draft);
     accepted = ledger.Accept(draft);
   } catch (const Error& error) {
     // Another submit may have had the job accepted since the draft began, and then it cannot be refused.
@@ -384,7 +382,6 @@ void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool) {
 // A clean-up would take the draft's folder for that of a job that never ends.
 void Discard(Store& store, const Plan& draft, Pool& store_pool) {
   OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
-  DeleteReadingNotes(store, draft);
 }
 
 }  // namespace nearjoin

@@ -13,6 +13,7 @@
 #include "delta/replay.h"
 #include "job/commit.h"
 #include "job/iceberg_output.h"
+#include "job/identity.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "job/readers.h"
@@ -282,10 +283,9 @@ Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& 
       if (ledger.ReadEnding(run)) return Reader::kGone;
       const auto plan = ledger.ReadPlan(run.job_id());
       if (plan && RunIdOf(*plan) == note.run_id) return Reader::kUnfinished;
-      // It was never accepted, or its records have expired. An empty folder may be a bare mount point.
+      // Its records have expired, unless these are another cluster's, or a bare mount point.
       const bool is_overdue = note.file.modified_ms < request.now_ms - kLeastRecordAgeMs;
-      if (url == note.state_url && (plan || (is_overdue && !store.ListNames(url + "/jobs").empty())))
-        return Reader::kGone;
+      if ((plan || is_overdue) && store.Get(IdentityUrl(url)) == note.state_identity) return Reader::kGone;
     } catch (const Error& error) {
       spdlog::debug("cannot look for job {}: {}", run.job_id(), error.what());
     }
@@ -300,6 +300,11 @@ Files FindSpentNotes(Store& store, const CleanRequest& request, const std::set<s
     const Reader reader = ended_runs.contains(note.run_id) ? Reader::kGone : FindReader(store, request, note);
     if (reader == Reader::kGone) spent.push_back(note.file);
     if (reader != Reader::kUnknown) continue;
+    if (note.state_url.empty()) {
+      spdlog::warn("keeping version {} for job {}, whose note {} cannot be read; give its cluster's --state",
+                   note.version, JobOfRunId(note.run_id), note.file.url);
+      continue;
+    }
     spdlog::warn(
         "keeping version {} for job {}, which is not found in {}; if that job is gone for good, delete {}",
         note.version, JobOfRunId(note.run_id), note.state_url, note.file.url);

@@ -12,7 +12,6 @@
 #include "job/ledger.h"
 #include "job/origin.h"
 #include "job/output.h"
-#include "job/readers.h"
 #include "job/recorded_attempts.h"
 #include "job/turn.h"
 #include "join/query_sample.h"
@@ -446,7 +445,6 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
   const auto output = OpenOutput(store, plan, store_pool);
   // Parts that this node may not delete are left to a clean-up.
   FaultOf([&] { output->DeleteUnusedParts({}); });
-  DeleteReadingNotes(store, plan);
   if (IsIdInUseAgain(ledger, plan)) return;
   ledger.DeleteWorkingFiles(plan.job_id());
   if (output->KeepsRecords()) FaultOf([&] { DeleteOtherDrafts(store, plan, store_pool); });

@@ -8,12 +8,16 @@
 #include <regex>
 
 #include "delta/layout.h"
+#include "job/identity.h"
 #include "job/opening.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
+
+constexpr std::string_view kIdentityLabel = "\nidentity ";
 
 // The notes have no folder of their own, which its maker could close to the table's owner.
 std::string FolderOfNotes(const std::string& table_url) { return table_url + "/" + delta::kCompanionRoot; }
@@ -24,28 +28,36 @@ std::vector<ReadingNote> NameNotes(Store& store, const std::string& table_url) {
   std::vector<ReadingNote> notes;
   for (const std::string& name : store.ListNames(FolderOfNotes(table_url))) {
     if (std::smatch words; std::regex_match(name, words, kName))
-      notes.push_back({{.url = FolderOfNotes(table_url) + "/" + name}, std::stoll(words[1]), words[2], ""});
+      notes.push_back(
+          {{.url = FolderOfNotes(table_url) + "/" + name}, std::stoll(words[1]), words[2], "", ""});
   }
   return notes;
 }
 
-bool IsOurs(Store& store, const std::string& table_url) {
-  return std::ranges::any_of(store.ListNames(table_url), [](const std::string& name) {
-    return name == delta::kNoticeName || name == delta::kCompanionRoot || name == delta::kStateFolder;
-  });
+// Throws a passing fault if it may do so later: once its share is mounted, or its owner has made the folder.
+bool TakesNotes(Store& store, const std::string& table_url) {
+  const std::vector<std::string> names = store.ListNames(table_url);
+  const auto has = [&](const char* name) { return std::ranges::count(names, name) > 0; };
+  if (has(delta::kCompanionRoot)) return true;
+  const bool is_ours = has(delta::kNoticeName) || has(delta::kStateFolder);
+  if (names.empty() || (is_ours && !IsS3(table_url)))
+    throw Error(ErrorKind::kUnavailable, std::format("{} is not there", FolderOfNotes(table_url)));
+  return is_ours;
 }
 
 void TryForEach(const Plan& plan, const std::vector<VersionRead>& tables,
                 const std::function<void(const VersionRead&)>& change) {
-  if (plan.state_url() == LocalStateUrl(plan.spec())) return;
+  std::optional<Error> fault;
   for (const VersionRead& table : tables) {
     try {
       change(table);
     } catch (const Error& error) {
       spdlog::debug("cannot change the note of job {} in {}: {}", plan.job_id(), table.table_url,
                     error.what());
+      if (error.kind() == ErrorKind::kUnavailable) fault = error;
     }
   }
+  if (fault) throw Error(*fault);
 }
 
 }  // namespace
@@ -64,12 +76,18 @@ std::vector<VersionRead> VersionsRead(const Plan& plan) {
   return versions;
 }
 
+bool MayLeaveNotes(const Plan& plan) {
+  return plan.state_url() != LocalStateUrl(plan.spec()) &&
+         (!plan.spec().index().empty() || !VersionsRead(plan).empty());
+}
+
 void WriteReadingNotes(Store& store, const Plan& plan) {
   TryForEach(plan, VersionsRead(plan), [&](const VersionRead& read) {
-    if (!IsOurs(store, read.table_url)) return;
+    if (!TakesNotes(store, read.table_url)) return;
+    const std::string identity = store.Get(IdentityUrl(plan.state_url())).value_or("");
     store.Put(
         std::format("{}/.version-{}-read-by-{}", FolderOfNotes(read.table_url), read.version, RunIdOf(plan)),
-        plan.state_url());
+        std::format("{}{}{}", plan.state_url(), kIdentityLabel, identity));
   });
 }
 
@@ -93,7 +111,10 @@ std::vector<ReadingNote> ListReadingNotes(Store& store, const std::string& table
       const auto file = store.Stat(note.file.url);
       if (!file) continue;
       note.file = *file;
-      note.state_url = store.Get(file->url).value_or("");
+      const std::string content = store.Get(file->url).value_or("");
+      const size_t label = content.rfind(kIdentityLabel);
+      note.state_url = content.substr(0, label);
+      if (label != std::string::npos) note.state_identity = content.substr(label + kIdentityLabel.size());
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
     }

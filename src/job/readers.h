@@ -19,7 +19,8 @@ struct VersionRead {
 // Of Delta tables, an index included.
 std::vector<VersionRead> VersionsRead(const Plan& plan);
 
-// Neither throws, since a job may read a table that it cannot write.
+bool MayLeaveNotes(const Plan& plan);
+// Both try every table, and throw only a passing fault, since a job may read a table that it cannot write.
 void WriteReadingNotes(Store& store, const Plan& plan);
 void DeleteReadingNotes(Store& store, const Plan& plan);
 
@@ -27,7 +28,9 @@ struct ReadingNote {
   ObjectInfo file;
   int64_t version = 0;
   std::string run_id;
-  std::string state_url;  // Empty if the note may not be read.
+  // Both are empty if the note may not be read.
+  std::string state_url;
+  std::string state_identity;
 };
 
 std::vector<ReadingNote> ListReadingNotes(Store& store, const std::string& table_url);

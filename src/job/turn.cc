@@ -8,7 +8,6 @@
 
 #include "base/checksum.h"
 #include "delta/layout.h"
-#include "job/readers.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
@@ -197,7 +196,6 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
 
 void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
   for (const Plan& draft : FindOtherDrafts(store, plan)) {
-    DeleteReadingNotes(store, draft);
     OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
   }
 }

@@ -240,6 +240,7 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   const auto waiting = may_wait ? job->plan : nullptr;
   hooks_.on_queued();
   if (waiting) co_await summer_.Begin(waiting).Within(scope_.life());
+  co_await queue_.AwaitNotes(status.job_id()).Within(scope_.life());
   co_return status;
 }
 

@@ -3,6 +3,7 @@
 #include <format>
 
 #include "cluster/coordinator/table_watch.h"
+#include "delta/layout.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "plan/records.h"
@@ -106,7 +107,9 @@ void Election::OnPing(const Address& from, const Ping& ping, const Plan* stuck) 
     plea.set_job_id(stuck->job_id());
   }
   // One silent call to a bucket may only be about a slow object.
-  if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
+  // No job waits for a note.
+  if (const std::string url = runtime_.store().UnansweredUrl();
+      is_fit && epoch_ && !IsS3(url) && !delta::IsReadingNote(url))
     plea.set_silent_url(url);
   if (is_fit && epoch_ && !NamesUrl(plea)) plea.set_silent_url(opinions_.DeadUrl());
   if (!is_fit || NamesUrl(plea)) runtime_.Send(from, std::move(message));

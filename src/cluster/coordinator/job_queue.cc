@@ -159,6 +159,7 @@ QueuedJob& JobQueue::Add(Plan plan) {
   job.real_out = plan.real_out().empty() ? plan.spec().out() : plan.real_out();
   job.Adopt(std::make_shared<const Plan>(std::move(plan)));
   if (job.plan->real_out().empty()) FollowLinksOf(job.plan);
+  notes_.Keep(job.plan);
   return job;
 }
 
@@ -255,6 +256,7 @@ Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
 
 Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told) {
   jobs_.at(ending.job_id()).has_ending = true;
+  const Future<> notes_are_gone = notes_.Drop(ending.job_id()).Within(scope_.life());
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
   const bool is_committed = ending.state() == JobStatus::COMMITTED;
@@ -293,6 +295,7 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
       on_history_();
     });
   }
+  co_await notes_are_gone;
   if (is_freed) co_await CleanUp(Dequeue, plan);
   if (alone_) Close(ending);
   closed_.erase(ending.job_id());

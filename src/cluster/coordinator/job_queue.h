@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator/note_keeper.h"
 #include "cluster/coordinator/queued_job.h"
 #include "cluster/coordinator/roster.h"
 #include "cluster/scope.h"
@@ -38,6 +39,7 @@ class JobQueue {
   std::map<std::string, QueuedJob>& jobs() { return jobs_; }
 
   QueuedJob& Add(Plan plan);
+  Future<> AwaitNotes(const std::string& job_id) { return notes_.AwaitNotes(job_id); }
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
   // The store has only the run with this turn under the id, or none. The records of others have been cleaned
@@ -111,6 +113,7 @@ class JobQueue {
   std::vector<Future<>::Promise> on_history_saved_;
   std::vector<Future<>::Promise> on_history_refused_;
   bool is_history_refused_ = false;
+  NoteKeeper notes_{runtime_};
   Scope scope_{runtime_};
 };
 

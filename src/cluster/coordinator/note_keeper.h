@@ -1,0 +1,50 @@
+// Writes and deletes the notes of job/readers.h in the background, since no job may depend on writes to a
+// table that it only reads.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "cluster/scope.h"
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+class NoteKeeper {
+ public:
+  explicit NoteKeeper(Runtime& runtime) : runtime_(runtime) {}
+
+  // Until Drop, it tries again after each passing fault.
+  Detached Keep(std::shared_ptr<const Plan> plan);
+  // Ends after the first try, or after a moment.
+  Future<> AwaitNotes(const std::string& job_id);
+  // Ends once the notes are deleted, or after a while. What stays is left to `clean`.
+  Future<> Drop(const std::string& job_id);
+
+ private:
+  struct Reader {
+    bool has_tried = false;
+    bool has_ended = false;
+    Future<>::Promise on_tried;
+    Future<>::Promise on_deleted;
+  };
+
+  struct Kept {
+    std::shared_ptr<Reader> reader;
+    Future<>::Promise on_ended;  // Owns the coroutine, which therefore must not own it.
+  };
+
+  // Only a few run at once, so that a store that hangs leaves threads for the jobs.
+  Future<bool> SucceedsInTurn(std::function<void()> work, bool is_urgent);
+
+  Runtime& runtime_;
+  std::map<std::string, Kept> readers_;
+  size_t calls_ = 0;  // Running or waiting.
+  std::deque<Future<>::Promise> waiting_;
+  Scope scope_{runtime_};
+};
+
+}  // namespace nearjoin
