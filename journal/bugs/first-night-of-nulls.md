@@ -14,4 +14,4 @@ A commit also failed if a later version had dropped the file to copy, and `clean
 
 **Tests.** `test_nights_that_carry_the_same_columns_have_files_of_one_schema` and the two after it, and `AFileThatIsReplacedAndCleanedUpMeanwhileFailsNoCommit`.
 
-**Cost.** That one commit passes all nights of nulls through the leader. An earlier measure of such a copy gave about 30 MB/s. The copies take room until `clean` frees their sources.
+**Cost.** That one commit passes the nights of nulls through the leader, [within bounds](copies-were-committed-unread.md). An earlier measure of such a copy gave about 30 MB/s. The copies take room until `clean` frees their sources.

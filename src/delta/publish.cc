@@ -454,7 +454,7 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
         if (error.kind() != ErrorKind::kInput || !store.Stat(LogFileUrl(url, taken))) throw;
         continue;
       }
-      retyping.RequireCopies();
+      if (!retyping.StillHasCopies()) continue;
       PutNotice(store, url);
       SecureLastEntry(store, url, state);
       taken = state.version + 1;

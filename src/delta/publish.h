@@ -59,11 +59,13 @@ struct Publication {
   // a string that the files lack.
   std::string partition_key;
   std::string partition_value;
-  // Writes a Parquet file anew with these columns, of which the `blanks` get only nulls. Returns its size and
-  // rows. A partition may need it.
-  std::function<NewFile(const ObjectInfo& file, const arrow::Schema& columns, const Names& blanks,
-                        Upload& upload)>
+  // Writes a Parquet file anew with these columns, of which the `blanks` get only nulls. A partition may need
+  // it. It may refuse an optional copy, by any Error.
+  std::function<void(const ObjectInfo& file, const arrow::Schema& columns, const Names& blanks,
+                     bool is_optional, Upload& upload)>
       convert;
+  // Reads all of such a copy, and counts its rows. Empty if it is damaged.
+  std::function<std::optional<uint64_t>(const ObjectInfo& copy)> read_back;
   // Called with each version that the job would replace. It may throw to prevent that.
   std::function<void(const PinnedOutput& table)> before_replacing;
   // Runs each write of a log entry, given its version. It may throw instead.

@@ -7,6 +7,7 @@
 #include <arrow/type_traits.h>
 #include <arrow/util/config.h>
 #include <arrow/util/uri.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -25,9 +26,29 @@ namespace {
 constexpr std::string_view kCopyPrefix = "0-copy-";
 constexpr const char* kUntypedTag = "nearjoinUntyped";
 
-// A job leaves such columns out.
-bool MayHaveStandIns(const std::string& path) {
-  return !IsWithin(path, kDataRoot) || path.substr(path.rfind('/') + 1).starts_with(kCopyPrefix);
+constexpr const char* kTooSlow = "copying them takes too long";
+
+// Stops a long copy midway.
+class TimedUpload final : public Upload {
+ public:
+  TimedUpload(Upload& upload, std::function<bool()> is_late)
+      : upload_(upload), is_late_(std::move(is_late)) {}
+
+  void Append(std::string_view bytes) override {
+    if (is_late_()) throw Error(ErrorKind::kUsage, kTooSlow);
+    upload_.Append(bytes);
+  }
+  void Finish() override { upload_.Finish(); }
+
+ private:
+  Upload& upload_;
+  std::function<bool()> is_late_;
+};
+
+// A job leaves such columns out, and so do copies of its files. Only those have `untyped` ones.
+bool MayHaveStandIns(const std::string& path, const Names& untyped) {
+  return !IsWithin(path, kDataRoot) ||
+         (untyped.empty() && path.substr(path.rfind('/') + 1).starts_with(kCopyPrefix));
 }
 
 bool Fits(const PinnedOutput& table, const std::string& url, const Publication& publication) {
@@ -76,7 +97,8 @@ Publication Retyping::Fitted(const PinnedOutput& table) {
   Publication fitted = publication_;
   const Names written = WrittenColumns(table.schema);
   const Names blanks = Among(UntypedIn(*fitted.schema), written);
-  if (blanks.empty() && Fits(table, url_, fitted)) return fitted;
+  const bool fits = Fits(table, url_, fitted);
+  if (blanks.empty() && fits) return fitted;
   arrow::FieldVector columns = publication_.schema->fields();
   for (size_t i = 0; i < publication_.source_columns.size(); ++i) {
     const auto& source = publication_.source_columns[i];
@@ -94,7 +116,15 @@ Publication Retyping::Fitted(const PinnedOutput& table) {
   }
   fitted.schema = arrow::schema(columns);
   RequireFits(table, url_, fitted);
-  for (NewFile& file : fitted.files) file = Copy(file.path, fitted.partition_value, *fitted.schema, blanks);
+  std::vector<Order> orders;
+  orders.reserve(fitted.files.size());
+  for (const NewFile& file : fitted.files)
+    orders.push_back({file.path, file.size, fitted.partition_value, blanks, /*is_optional=*/fits});
+  fitted.files.clear();
+  for (const auto& copy : CopyAll(orders, *fitted.schema)) {
+    if (!copy) return publication_;
+    fitted.files.push_back(*copy);
+  }
   return fitted;
 }
 
@@ -122,59 +152,63 @@ std::map<State::Files::key_type, NewFile> Retyping::WithoutStandIns(const State&
   });
 
   // Every file is looked at before any is copied.
-  struct Original {
-    std::string partition_value;
-    Names blanks;
-    bool has_stand_in = false;
-  };
-  std::map<State::Files::key_type, Original> originals;
+  std::vector<State::Files::key_type> keys;
+  std::vector<Order> orders;
   for (const auto& [key, add] : state.files) {
     const Json value = add.at("partitionValues").value(publication_.partition_key, Json());
     if (value == publication_.partition_value) continue;
-    Original original{value.is_null() ? "" : value.get<std::string>()};
+    Order order{key.first, add.value("size", uint64_t{0}), value.is_null() ? "" : value.get<std::string>()};
     const Names left_out = UntypedIn(add);
     for (const auto& column : stand_ins) {
       const auto own = after->GetFieldByName(column->name());
       const bool changes = !column->Equals(own);
       if (!changes && !left_out.contains(column->name())) continue;
       const auto look = std::pair(key, column->name());
-      if (MayHaveStandIns(key.first) && !contents_.contains(look))
-        contents_.emplace(look, ContentOf(key.first, add, column, &arrow::Array::IsValid));
-      const Content content = MayHaveStandIns(key.first) ? contents_.at(look) : Content::kAbsent;
+      const bool may_have_it = MayHaveStandIns(key.first, left_out);
+      if (may_have_it && !contents_.contains(look))
+        OutlastingBriefFaults(
+            [&] { contents_.emplace(look, ContentOf(key.first, add, column, &arrow::Array::IsValid)); });
+      const Content content = may_have_it ? contents_.at(look) : Content::kAbsent;
       if (changes && content == Content::kValues)
         throw MisfitError(own->ToString(), column->ToString(), url_);
       if (content == Content::kAbsent ? left_out.contains(column->name()) : changes)
-        original.blanks.insert(column->name());
-      original.has_stand_in |= changes && content == Content::kNulls;
+        order.blanks.insert(column->name());
+      if (changes && content == Content::kNulls) order.is_optional = false;
     }
     for (const auto& column : lists) {
       const auto look = std::pair(key, column->name());
-      if (!items_.contains(look)) items_.emplace(look, ContentOf(key.first, add, column, HasItem));
+      if (!items_.contains(look))
+        OutlastingBriefFaults([&] { items_.emplace(look, ContentOf(key.first, add, column, HasItem)); });
       if (items_.at(look) == Content::kValues)
         throw MisfitError(after->GetFieldByName(column->name())->ToString(), column->ToString(), url_);
-      original.has_stand_in |= items_.at(look) == Content::kNulls;
+      if (items_.at(look) == Content::kNulls) order.is_optional = false;
     }
-    if (original.has_stand_in || !original.blanks.empty()) originals[key] = std::move(original);
+    if (order.is_optional && order.blanks.empty()) continue;
+    keys.push_back(key);
+    orders.push_back(std::move(order));
   }
   std::map<State::Files::key_type, NewFile> copies;
-  for (const auto& [key, original] : originals) {
-    try {
-      NewFile copy = Copy(key.first, original.partition_value, arrow::Schema(columns), original.blanks);
-      copies[key] = std::move(copy);
-    } catch (const Error& error) {
-      // Delta's readers need no such copy, so another partition's lost or damaged file fails no job.
-      if (original.has_stand_in || error.kind() != ErrorKind::kInput) throw;
-    }
+  for (size_t next = 0; const auto& copy : CopyAll(orders, arrow::Schema(columns))) {
+    if (copy) copies[keys[next]] = *copy;
+    ++next;
   }
   return copies;
 }
 
-void Retyping::RequireCopies() const {
-  if (copies_.empty()) return;
+bool Retyping::StillHasCopies() {
+  if (copies_.empty()) return true;
   const std::vector<ObjectInfo> files = store_.List(UrlOf(DataFolder(publication_.job_id)));
-  for (const std::string& path : copies_ | std::views::keys) {
-    if (!std::ranges::binary_search(files, UrlOf(path), {}, &ObjectInfo::url)) Find(path);
+  Names deleted;
+  for (const auto& [path, copy] : copies_) {
+    if (std::ranges::binary_search(files, UrlOf(path), {}, &ObjectInfo::url)) continue;
+    if (copy.is_optional) {
+      deleted.insert(path);
+    } else {
+      Find(path);
+    }
   }
+  for (const std::string& path : deleted) LeaveOut(path, "a copy was deleted");
+  return deleted.empty();
 }
 
 Retyping::Content Retyping::ContentOf(const std::string& path, const Json& add,
@@ -209,27 +243,112 @@ ObjectInfo Retyping::Find(const std::string& path) const {
               "run the job again, and give VACUUM a retention that is longer than any job");
 }
 
-NewFile Retyping::Copy(const std::string& original, const std::string& partition_value,
-                       const arrow::Schema& columns, const Names& blanks) {
+std::string Retyping::PathOf(const Order& order, const arrow::Schema& columns) const {
   // One name has one content, so a retry or a rival may write it again.
-  const std::string source = UrlOf(original);
-  const uint64_t name =
-      Hash(source.substr(IsWithin(source, url_) ? url_.size() : 0),
-           Hash(FormatSchema(columns) + Json(blanks).dump(), Hash(std::string_view(ARROW_VERSION_STRING))));
-  const std::string path = std::format(
+  const std::string source = UrlOf(order.original);
+  const uint64_t name = Hash(
+      source.substr(IsWithin(source, url_) ? url_.size() : 0),
+      Hash(FormatSchema(columns) + Json(order.blanks).dump(), Hash(std::string_view(ARROW_VERSION_STRING))));
+  const std::string& partition_value = order.partition_value;
+  return std::format(
       "{}/{}={}/{}{:016x}.pq", DataFolder(publication_.job_id), publication_.partition_key,
       partition_value.empty() ? "__HIVE_DEFAULT_PARTITION__" : arrow::util::UriEscape(partition_value),
       kCopyPrefix, name);
-  if (const auto made = copies_.find(path); made != copies_.end()) return made->second;
-  const std::string url = std::format("{}/{}", url_, path);
-  const auto upload = store_.StartUpload(url);
-  NewFile copy = publication_.convert(Find(original), columns, blanks, *upload);
+}
+
+std::vector<std::optional<NewFile>> Retyping::CopyAll(const std::vector<Order>& orders,
+                                                      const arrow::Schema& columns) {
+  std::vector<std::string> paths;
+  size_t optional_files = 0;
+  uint64_t optional_bytes = 0;
+  for (const Order& order : orders) {
+    paths.push_back(PathOf(order, columns));
+    optional_files += order.is_optional ? 1 : 0;
+    optional_bytes += order.is_optional ? order.size : 0;
+  }
+  const bool is_too_much = optional_files > kMostOptionalFiles || optional_bytes > kMostOptionalBytes;
+  for (size_t i = 0; i < orders.size(); ++i) {
+    if (orders[i].is_optional && is_too_much) LeaveOut(paths[i], "there is too much to copy");
+    Advance(orders[i], paths[i], [&] {
+      if (!AdoptEarlier(paths[i])) Write(orders[i], columns, paths[i]);
+    });
+  }
+  // Only now, so that damage has little time between the reading and the commit.
+  std::vector<std::optional<NewFile>> files(orders.size());
+  for (size_t i = 0; i < orders.size(); ++i) {
+    Advance(orders[i], paths[i], [&] {
+      if (ReadBack(orders[i], paths[i])) return;
+      Write(orders[i], columns, paths[i]);
+      if (ReadBack(orders[i], paths[i])) return;
+      throw Error(ErrorKind::kInput,
+                  std::format("{} is damaged each time that it is written", UrlOf(paths[i])),
+                  "check the output's store");
+    });
+    if (const auto copy = copies_.find(paths[i]); copy != copies_.end()) files[i] = copy->second.file;
+  }
+  return files;
+}
+
+void Retyping::Advance(const Order& order, const std::string& path, const std::function<void()>& step) {
+  if (copies_.contains(path)) return;
+  if (!order.is_optional) return OutlastingBriefFaults(step);
+  if (left_out_.contains(path)) return;
+  if (optional_seconds_left_ <= 0) return LeaveOut(path, kTooSlow);
+  const double start = clock_();
+  try {
+    OutlastingBriefFaults(step);
+  } catch (const Error& error) {
+    LeaveOut(path, error.what());
+  }
+  optional_seconds_left_ -= clock_() - start;
+}
+
+// Among many files, even rare faults would spoil every try at the commit. An outage is for the caller to wait
+// out.
+void Retyping::OutlastingBriefFaults(const std::function<void()>& step) const {
+  constexpr int kMostTries = 8;
+  const double start = clock_();
+  for (int tries = 1;; ++tries) {
+    try {
+      return step();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable || tries == kMostTries ||
+          clock_() - start >= kStoreDeadlineSeconds)
+        throw;
+    }
+  }
+}
+
+// Whether an earlier try at the commit has left the copy.
+bool Retyping::AdoptEarlier(const std::string& path) {
+  if (!store_.Stat(UrlOf(path))) return false;
+  // Its writer may have died before the name was durable. A refused put-if-absent ensures that.
+  return IsS3(url_) || !store_.PutIfAbsent(UrlOf(path), "");
+}
+
+void Retyping::Write(const Order& order, const arrow::Schema& columns, const std::string& path) {
+  const double end = clock_() + optional_seconds_left_;
+  const ObjectInfo original = Find(order.original);
+  const auto upload = store_.StartUpload(UrlOf(path));
+  TimedUpload timed(*upload, [&] { return order.is_optional && clock_() > end; });
+  publication_.convert(original, columns, order.blanks, order.is_optional, timed);
   // To a job that reads the table, a published file that is written again has changed.
-  if (store_.Stat(url) && FindPublished(store_, url_, publication_))
+  if (store_.Stat(UrlOf(path)) && FindPublished(store_, url_, publication_))
     throw Error(ErrorKind::kUnavailable, "another process has committed the job meanwhile", "try again");
-  upload->Finish();
-  copy.path = path;
-  return copies_[path] = copy;
+  timed.Finish();
+}
+
+bool Retyping::ReadBack(const Order& order, const std::string& path) {
+  const ObjectInfo file = Find(path);
+  const auto rows = publication_.read_back(file);
+  if (rows) copies_[path] = {{.path = path, .size = file.size, .rows = *rows}, order.is_optional};
+  return rows.has_value();
+}
+
+void Retyping::LeaveOut(const std::string& path, std::string_view reason) {
+  if (left_out_.empty()) spdlog::warn("some files of {} stay without a column of nulls: {}", url_, reason);
+  left_out_.insert(path);
+  copies_.erase(path);
 }
 
 }  // namespace nearjoin::delta

@@ -104,10 +104,10 @@ class TableOutput : public Output {
       }
     }
     publication.convert = [&](const ObjectInfo& file, const arrow::Schema& columns,
-                              const delta::Names& blanks, Upload& upload) {
-      const auto [bytes, rows] = ConvertParquet(store_, file, columns, upload, blanks);
-      return delta::NewFile{.size = bytes, .rows = rows};
+                              const delta::Names& blanks, bool is_optional, Upload& upload) {
+      ConvertParquet(store_, file, columns, upload, blanks, is_optional);
     };
+    publication.read_back = [&](const ObjectInfo& copy) { return RowsIfSound(store_, copy); };
     publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
     publication.around_entry = [&](int64_t version, const std::function<void()>& write) {
       // The decision may be old, and another tool's vacuum may have come since.

@@ -14,6 +14,7 @@
 #include <random>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/hash.h"
 #include "base/listing_room.h"
 #include "store/deadline.h"
@@ -254,7 +255,7 @@ class FileUpload final : public Upload {
         entry_(served, path),
         temporary_(NewTemporary(entry_.path())),
         replaced_version_(VersionOf(replaced)),
-        file_(temporary_, O_WRONLY | O_CREAT | O_EXCL, replaced ? 0600 : 0666) {
+        file_(temporary_, O_RDWR | O_CREAT | O_EXCL, replaced ? 0600 : 0666) {
     if (!file_.is_open()) Fail("write", path_);
     if (replaced) CopyAccess(*replaced);
   }
@@ -267,6 +268,10 @@ class FileUpload final : public Upload {
       // The next try may need their room.
       RemoveOtherTemporaries(entry_.path(), temporary_);
       throw;
+    }
+    {
+      const auto held = deadline::HoldCaller();
+      appended_crc_ = Crc32(bytes, appended_crc_);
     }
     // Only a hint: the disk starts on these bytes while the next are copied.
     sync_file_range(file_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -290,6 +295,7 @@ class FileUpload final : public Upload {
 
   void Finish() override {
     Sync();
+    ReadBack();
     // One that another upload has removed must not remove that one's in turn.
     if (!StatusOf(temporary_) || HasLostItsMount()) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later
@@ -323,6 +329,20 @@ class FileUpload final : public Upload {
   }
 
  private:
+  // S3 compares each upload with its checksum, and a file system does not.
+  void ReadBack() const {
+    std::string piece(1 << 20, '\0');
+    uint32_t crc = 0;
+    for (uint64_t at = 0; const ssize_t count = posix::ReadSome(file_, at, piece); at += count) {
+      if (count < 0) Fail("read back", path_);
+      crc = Crc32(std::string_view(piece).substr(0, count), crc);
+    }
+    if (crc == appended_crc_) return;
+    throw Error(ErrorKind::kUnavailable,
+                std::format("cannot write {}: other bytes were read back", path_.native()),
+                "try again once the file system is healthy");
+  }
+
   // Readers see the file already, so no fault may pass for a refusal.
   void SyncPlaced() const {
     try {
@@ -370,6 +390,7 @@ class FileUpload final : public Upload {
   Entry entry_;
   std::string temporary_;
   std::string replaced_version_;
+  uint32_t appended_crc_ = 0;
   Descriptor file_;
 };
 

@@ -149,6 +149,11 @@ def failing_delete(folder):
     return _preloading("failed_delete.cc", f"{folder}/delete.so")
 
 
+def flipping_once(pattern, mark):
+    """An environment, in which the first such file to be synced gets a wrong bit. That makes `mark`."""
+    return _preloading("flip_at_sync.cc", f"{mark}.so", f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"')
+
+
 def hanging_disk(folder, switch):
     """An environment, in which opening a file in the folder hangs while `switch` exists."""
     return _preloading("hanging_disk.cc", f"{switch}.so", f'-DFOLDER="{folder}"', f'-DSWITCH="{switch}"')

@@ -83,6 +83,20 @@ TEST_F(FlippedBits, InACopy) {
   Flip("/t", [&] { return ByBatches(); });
 }
 
+TEST_F(FlippedBits, InACopyThatIsReadBack) {
+  const auto upload = store.StartUpload("/t");
+  ConvertParquet(store, *store.Stat("/part"), *rows->schema(), *upload);
+  upload->Finish();
+  EXPECT_EQ(RowsIfSound(store, *store.Stat("/t")), 3);
+  const std::string sound = *store.Get("/t");
+  for (size_t at = 0; at < sound.size(); ++at) {
+    std::string damaged = sound;
+    damaged[at] ^= 1;
+    store.Put("/t", damaged);
+    EXPECT_EQ(RowsIfSound(store, *store.Stat("/t")), std::nullopt) << at;
+  }
+}
+
 TEST_F(FlippedBits, InAChunkThatComesByteByByte) {
   const auto footer = CheckParquet(*store.Get("/part"));
   Flip("/part", [&] {

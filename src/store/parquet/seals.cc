@@ -1,5 +1,6 @@
 #include "store/parquet/seals.h"
 
+#include <arrow/buffer.h>
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
@@ -7,6 +8,8 @@
 #include <format>
 #include <stdexcept>
 
+#include "base/arithmetic.h"
+#include "base/arrow_status.h"
 #include "base/checksum.h"
 #include "store/parquet/footer.h"
 #include "store/parquet/thrift.h"
@@ -184,6 +187,30 @@ std::shared_ptr<parquet::FileMetaData> CheckParquet(std::string_view file) {
   ChunkChecker checker;
   checker.Add(*footer);
   checker.Check(0, file);
+  return footer;
+}
+
+std::shared_ptr<parquet::FileMetaData> CheckParquet(ArrowFile& file) {
+  constexpr uint64_t kPieceBytes = 2 * kMiB;
+  const auto read_end = [&](uint64_t count) {
+    if (count > file.object().size) throw std::runtime_error("it is cut short");
+    return Unwrap(file.ReadAt(static_cast<int64_t>(file.object().size - count), static_cast<int64_t>(count)))
+        ->ToString();
+  };
+  if (file.object().size <= kPieceBytes) file.Prefetch(0, file.object().size);
+  const std::string end = read_end(kFooterSealBytes + FooterLength(read_end(kTrailerBytes)) + kTrailerBytes);
+  const std::string_view sealed = CheckedFooter(end);
+  if (!end.starts_with(FooterSeal(sealed.size(), Crc32(sealed))))
+    throw std::runtime_error("its seal is damaged");
+  auto footer = ParseFooter(AsBytes(sealed));
+  ChunkChecker checker;
+  checker.Add(*footer);
+  for (uint64_t at = 0; at < file.object().size; at += kPieceBytes) {
+    const auto piece = Unwrap(file.ReadAt(static_cast<int64_t>(at), kPieceBytes));
+    const std::string_view bytes(*piece);
+    if (at == 0 && !bytes.starts_with(kParquetMagic)) throw std::runtime_error("its start is damaged");
+    checker.Check(at, bytes);
+  }
   return footer;
 }
 

@@ -81,5 +81,7 @@ void CheckReadsOf(ArrowFile& file, const parquet::RowGroupMetaData& group);
 
 // Checks all of a file that is in memory, and returns its footer.
 std::shared_ptr<parquet::FileMetaData> CheckParquet(std::string_view file);
+// The same for a stored file, a piece at a time. It must have its seal.
+std::shared_ptr<parquet::FileMetaData> CheckParquet(ArrowFile& file);
 
 }  // namespace nearjoin

@@ -22,7 +22,9 @@
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/checksum.h"
+#include "base/free_memory.h"
 #include "base/huge_pages.h"
+#include "base/reading_room.h"
 #include "store/parquet/batches.h"
 #include "store/parquet/footer.h"
 #include "store/parquet/seals.h"
@@ -76,10 +78,12 @@ bool IsSetApart(const arrow::Field& field) {
 
 std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema,
                                                       const std::string& recurring = "",
-                                                      bool has_huge_value = false) {
+                                                      bool has_huge_value = false,
+                                                      const std::vector<std::string>& short_columns = {}) {
   parquet::WriterProperties::Builder properties = SealableProperties();
   // Arrow would copy such a value many times, only to leave it out of the statistics for its length.
   if (has_huge_value) properties.disable_statistics();
+  for (const std::string& name : short_columns) properties.enable_statistics(name);
   properties.disable_dictionary();
   if (!recurring.empty())
     properties.enable_dictionary(recurring)->dictionary_pagesize_limit(kDictionaryBytes);
@@ -401,9 +405,7 @@ struct CalendarSigns {
 };
 
 // None for a file in today's calendar.
-CalendarSigns CalendarSignsOf(ArrowFile& file) {
-  std::shared_ptr<parquet::FileMetaData> footer;
-  file.Guard([&] { footer = ReadFooter(file); });
+CalendarSigns CalendarSignsOf(const std::shared_ptr<parquet::FileMetaData>& footer) {
   const table::SparkCalendar calendar(footer->key_value_metadata().get(), *footer->schema());
   bool is_old = false;
   bool has_int96 = false;
@@ -415,10 +417,37 @@ CalendarSigns CalendarSignsOf(ArrowFile& file) {
   return {table::NotesOnCalendar(*footer->key_value_metadata()), has_int96};
 }
 
-std::unique_ptr<parquet::arrow::FileWriter> StartCopy(const CalendarSigns& calendar,
+// Without compression. No footer tells how long one value is, but these bound it.
+struct Largest {
+  uint64_t group_bytes = 0;
+  uint64_t text_chunk_bytes = 0;
+};
+
+Largest LargestIn(const parquet::FileMetaData& footer) {
+  Largest largest;
+  for (int index = 0; index < footer.num_row_groups(); ++index) {
+    const auto group = footer.RowGroup(index);
+    uint64_t group_bytes = 0;
+    for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
+      const auto chunk = group->ColumnChunk(leaf);
+      const uint64_t bytes = chunk->total_uncompressed_size();
+      group_bytes += bytes;
+      if (chunk->type() == parquet::Type::BYTE_ARRAY)
+        largest.text_chunk_bytes = std::max(largest.text_chunk_bytes, bytes);
+    }
+    largest.group_bytes = std::max(largest.group_bytes, group_bytes);
+  }
+  return largest;
+}
+
+std::unique_ptr<parquet::arrow::FileWriter> StartCopy(const CalendarSigns& calendar, const Largest& largest,
                                                       const std::shared_ptr<arrow::Schema>& schema,
                                                       const std::shared_ptr<StringOutput>& out) {
-  const auto properties = Properties(*schema);
+  std::vector<std::string> short_columns;
+  for (const auto& field : schema->fields()) {
+    if (arrow::is_fixed_width(*field->type())) short_columns.push_back(field->name());
+  }
+  const auto properties = Properties(*schema, "", largest.text_chunk_bytes > 2 * kMiB, short_columns);
   std::shared_ptr<parquet::SchemaDescriptor> stored;
   Check(parquet::arrow::ToParquetSchema(schema.get(), *properties, &stored));
   const auto root = calendar.has_int96 ? WithInt96(stored->schema_root()) : stored->schema_root();
@@ -601,20 +630,31 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
   upload.Append(frame.tail() + Trailer(length));
 }
 
-Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
-                         const std::set<std::string>& blanks) {
+void ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
+                    const std::set<std::string>& blanks, bool may_decline) {
+  // Arrow's reader and writer hold a long value at each of their stages.
+  constexpr uint64_t kTimesHeld = 10;
+  constexpr uint64_t kUploadBytes = 32 * kMiB;
+  constexpr uint64_t kMostBytesWithoutBound = 256 * kMiB;
   const auto source = std::make_shared<ArrowFile>(store, file);
-  const CalendarSigns calendar = CalendarSignsOf(*source);
+  const auto [calendar, largest] = source->Guard([&] {
+    const auto footer = ReadFooter(*source);
+    return std::pair(CalendarSignsOf(footer), LargestIn(*footer));
+  });
+  const uint64_t bytes =
+      kTimesHeld * largest.group_bytes + 4 * kRowGroupBytes + std::min(file.size, kUploadBytes);
+  const MemoryClaim claim(may_decline ? bytes : 0);
+  if (may_decline && claim.lacking_bytes().value_or(bytes - std::min(bytes, kMostBytesWithoutBound)) > 0)
+    throw NoRoom(ErrorKind::kUsage, std::format("a copy of {} may take {} MiB", file.url, bytes / kMiB));
   arrow::FieldVector read = columns.fields();
   std::erase_if(read, [&](const auto& column) { return blanks.contains(column->name()); });
   const auto out = std::make_shared<StringOutput>(kRowGroupBytes);
   std::unique_ptr<parquet::arrow::FileWriter> writer;
   ParquetSealer sealer;
-  uint64_t rows = 0;
   uint64_t group_bytes = 0;
   ReadBatches(source, arrow::Schema(read), [&](const arrow::RecordBatch& batch) {
     const auto converted = WithColumns(batch, columns, blanks);
-    if (!writer) writer = StartCopy(calendar, converted->schema(), out);
+    if (!writer) writer = StartCopy(calendar, largest, converted->schema(), out);
     if (group_bytes >= kRowGroupBytes) {
       Check(writer->NewBufferedRowGroup());
       sealer.Pass(out->bytes);
@@ -623,13 +663,21 @@ Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Sche
     }
     Check(writer->WriteRecordBatch(*converted));
     group_bytes += Unwrap(arrow::util::ReferencedBufferSize(*converted));
-    rows += batch.num_rows();
   });
   if (!writer) throw Error(ErrorKind::kInput, std::format("{} has none of the table's columns", file.url));
   Check(writer->Close());
   sealer.Finish(out->bytes);
   out->HandOn(upload);
-  return {out->handed_on, rows};
+}
+
+std::optional<uint64_t> RowsIfSound(Store& store, const ObjectInfo& file) {
+  ArrowFile stored(store, file);
+  try {
+    return stored.Guard([&] { return CheckParquet(stored)->num_rows(); });
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInput) throw;
+    return std::nullopt;
+  }
 }
 
 }  // namespace nearjoin

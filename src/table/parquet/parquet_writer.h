@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -38,14 +39,14 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes = {});
 
-// Appends to `upload` the rows of any Parquet file, in order, in bounded memory. They keep those of `columns`
-// that the file has, and get their types. The `blanks` among them get only nulls, whatever it has. Throws
-// kInput if a value does not fit.
-struct Converted {
-  uint64_t bytes = 0;
-  uint64_t rows = 0;
-};
-Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
-                         const std::set<std::string>& blanks = {});
+// Appends to `upload` a sealed file with the rows of any Parquet file, in order, a few at a time. They keep
+// those of `columns` that the file has, and get their types. The `blanks` among them get only nulls, whatever
+// it has. Throws kInput if a value does not fit.
+// If it `may_decline`, it throws NoRoom unless the free memory is sure to do for a file that nearjoin wrote.
+void ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload,
+                    const std::set<std::string>& blanks = {}, bool may_decline = false);
+
+// Reads every byte of a sealed file. Empty if it is damaged.
+std::optional<uint64_t> RowsIfSound(Store& store, const ObjectInfo& file);
 
 }  // namespace nearjoin

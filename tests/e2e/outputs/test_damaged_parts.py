@@ -3,8 +3,9 @@
 import signal
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
-from defects import A_PART, paused_after
+from defects import A_PART, flipping_once, paused_after
 from deltalake import DeltaTable
 
 
@@ -36,3 +37,12 @@ def test_a_companion_of_an_index(nearjoin, small_tables, tmp_path, name, place):
     command = ["index", *small_tables[2:]]
     file, sound, _ = run_with_damage(nearjoin, command, tmp_path / "index", f"*/{name}", place)
     assert file.read_bytes() == sound
+
+
+def test_the_one_file_that_the_parts_are_joined_into(nearjoin, small_tables, tmp_path):
+    out, mark = tmp_path / "out.parquet", tmp_path / "flipped"
+    nearjoin.run("join", *small_tables, "--out", out)
+    sound = pq.read_table(out)
+    nearjoin.run("join", *small_tables, "--out", out, env=flipping_once(f"{tmp_path}/*tmp*", mark))
+    assert mark.exists()
+    assert pq.read_table(out, page_checksum_verification=True).equals(sound)

@@ -227,6 +227,42 @@ def test_a_lost_night_of_nulls_fails_no_later_one(nearjoin, night, tmp_path):
     assert rows_of(nearjoin, tmp_path / "out")["query_value"].to_pylist() == [None, 7]
 
 
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_damaged_copy_is_made_again(nearjoin, night, tmp_path, is_needed):
+    out = tmp_path / "out"
+    nearjoin.run(*night(1, value=pa.nulls(4)), "--block-rows", 2)
+    if is_needed:
+        compact(out)
+    job = defects.paused_after(nearjoin, "*/0-copy-*.pq", *night(2, value=[7]))
+    (copy,) = out.rglob("0-copy-*.pq")
+    sound = copy.read_bytes()
+    copy.write_bytes(sound[:30] + bytes([sound[30] ^ 1]) + sound[31:])
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_SECONDS) == 0, job.stderr.read()
+    assert str(copy) in nearjoin.json("files", out)["files"]
+    assert copy.read_bytes() == sound
+
+
+@pytest.mark.parametrize(("mebibytes", "memory"), [(8, 200), (20, 200), (20, 350)])
+def test_a_night_of_nulls_with_a_long_text_is_copied_only_within_memory(
+    nearjoin, night, tmp_path, mebibytes, memory
+):
+    texts = ["a", np.random.default_rng(0).bytes(mebibytes << 19).hex(), ""]
+    nearjoin.run(*night(1, text=texts, value=pa.nulls(3)))
+    _, peak = run_measured(nearjoin, *night(2, value=[1]), "--memory", f"{memory}M", "--threads", 1)
+    assert peak <= memory
+    assert rows_of(nearjoin, tmp_path / "out")["query_text"].to_pylist() == [*texts, None]
+    files = nearjoin.json("files", tmp_path / "out")["files"]
+    assert all("query_value" in pq.read_schema(file).names for file in files) == (memory > 15 * mebibytes)
+
+
+def test_a_lost_copy_of_a_night_of_nulls_fails_no_later_night(nearjoin, night, tmp_path):
+    nearjoin.run(*night(1, one=[None], two=[None]))
+    nearjoin.run(*night(2, one=[7]))
+    next(tmp_path.glob("out/data/**/0-copy-*.pq")).unlink()
+    assert nearjoin.json(*night(3, two=[7]))["version"] == 2
+
+
 def test_values_that_another_tool_wrote_fix_the_type(nearjoin, night, tmp_path):
     out = tmp_path / "out"
     nearjoin.run(*night(1, value=pa.nulls(4)))
