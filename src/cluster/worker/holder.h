@@ -24,7 +24,10 @@ class Holder {
   // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused, if they
   // fit.
   Holder(JobContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
-      : context_(context), kept_(std::move(kept)), owner_of_(std::move(owner_of)), loading_(context, relay) {}
+      : context_(context),
+        kept_(std::move(kept)),
+        owner_of_(std::move(owner_of)),
+        loading_(context, relay, [this] { return !claimed_at_.empty(); }) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
   StripesByNumber BuiltStripes() const;

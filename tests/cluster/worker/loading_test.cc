@@ -1,4 +1,5 @@
 #include "base/count_up.h"
+#include "cluster/worker/delivery.h"
 #include "cluster/worker/trio.h"
 
 namespace nearjoin {
@@ -137,6 +138,29 @@ TEST_F(LoadingTest, ALinkThatStallsCarriesEachChunkOnce) {
   Exchange();
   EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), ElementsAre(0, 1));
   EXPECT_EQ(fetched["a"].size(), plan.chunks_size());
+}
+
+TEST_F(LoadingTest, ABuildWaitsAMomentForATileThatIsOnItsWay) {
+  RunThrough(Step::TALLY_BASE);
+  AddCopyOfA();
+  std::vector<Letter> held;
+  while (!mail.empty()) {
+    for (Letter& letter : std::exchange(mail, {}))
+      letter.message.peer().question().slot().stripe() == 1 ? held.push_back(letter) : Deliver(letter);
+  }
+  const auto offer = [&](uint32_t stripe) {
+    Message message;
+    message.mutable_peer()->set_run_id(plan.run_id());
+    AddKey(*message.mutable_peer()->mutable_offer(), Block(0), stripe, stripe);
+    Deliver({"owner", "b", message});
+  };
+  offer(0);
+  Take("claim from b to owner");
+  for (mail = held; !mail.empty();) DeliverAll();
+  offer(1);
+  EXPECT_THAT(Mail(), IsEmpty());
+  Wait(0.2);
+  EXPECT_THAT(Mail(), ElementsAre("claim from b to owner"));
 }
 
 }  // namespace

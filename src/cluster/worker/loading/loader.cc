@@ -10,6 +10,7 @@ namespace nearjoin {
 namespace {
 
 constexpr int kPeersToTry = 3;
+constexpr double kTilePollSeconds = 0.002;
 
 }  // namespace
 
@@ -95,8 +96,12 @@ bool Loader::FitsItsRoom() const {
          bytes <= context_.layout().most_stripe_bytes();
 }
 
-void Loader::Build(const std::vector<HeldRows>& slots, Turnstile::Turn turn) {
+Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Turn turn) {
   build_turn_ = std::move(turn);
+  // Tiles that are on their way go first. Behind the build they would seem late, and be scored twice.
+  const double deadline = context_.runtime.Now() + kTickSeconds;
+  while (loading_.awaits_tiles() && context_.runtime.Now() < deadline)
+    co_await scope_.Sleep(kTilePollSeconds);
   const auto final_partition = has_final_cuts() ? loading_.relay.partition() : nullptr;
   scope_.Persist(
       context_.Cost(context_.layout().stripe_seconds()),

@@ -38,7 +38,7 @@ class Loader {
   void Advance();
   void BeginSupply();
   bool FitsItsRoom() const;
-  void Build(const std::vector<HeldRows>& slots, Turnstile::Turn turn);
+  Detached Build(std::vector<HeldRows> slots, Turnstile::Turn turn);
   void Check(const BuiltStripe& built);
   void Finish(std::shared_ptr<const Stripe> stripe);
 

@@ -13,9 +13,10 @@ namespace nearjoin {
 // What all of a worker's supplies share. Its turns bound the slots that are in memory on their way. An answer
 // may wait for a peer's source, so questions and sources take separate turns.
 struct Loading {
-  Loading(JobContext& context, FindingsRelay& relay)
+  Loading(JobContext& context, FindingsRelay& relay, std::function<bool()> awaits_tiles)
       : context(context),
         relay(relay),
+        awaits_tiles(std::move(awaits_tiles)),
         sources(context.runtime, context.layout().loads_per_worker()),
         questions(context.runtime, context.layout().loads_per_worker()),
         builds(context.runtime, context.layout().values_on_scratch() ? 1 : SIZE_MAX) {}
@@ -44,6 +45,7 @@ struct Loading {
 
   JobContext& context;
   FindingsRelay& relay;
+  std::function<bool()> awaits_tiles;  // That the holder has claimed.
   Turnstile sources;
   Turnstile questions;
   Turnstile builds;
