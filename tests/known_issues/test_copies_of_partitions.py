@@ -1,12 +1,14 @@
 """The first job to give a column its type copies other partitions' files."""
 
+import sys
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
-from harness import run_measured
 from open_bugs import known_issue, setting_up
 from oracle import make_table
+from peaks import PRINT_PEAK
 
 
 def peak_after_a_night_of_nulls(nearjoin, folder, text_bytes, compacts):
@@ -21,7 +23,10 @@ def peak_after_a_night_of_nulls(nearjoin, folder, text_bytes, compacts):
         if compacts:
             DeltaTable(folder / "out").optimize.z_order(["query_id"])
         typed = night(2, text=["", ""], value=[1, 2])
-        return run_measured(nearjoin, *typed, "--memory", "200M", "--threads", 1)[1]
+        run = nearjoin.run(
+            *typed, "--memory", "200M", "--threads", 1, launcher=[sys.executable, "-c", PRINT_PEAK]
+        )
+    return int(run.stdout.split()[-1])
 
 
 @known_issue("copies that Delta's readers do not need are left out if they cost too much")

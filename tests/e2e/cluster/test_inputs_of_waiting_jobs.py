@@ -76,6 +76,7 @@ def test_clean_keeps_the_version_that_an_unknown_cluster_will_read(
     clean = ["clean", "--out", table, "--retention", "0s", "--delete"]
     nearjoin.run(*write, "--out", table)
     nearjoin.run(*join, "--out", tmp_path / "out", option, table, *WAITING, "--cluster", cluster.file)
+    (note,) = wait_until(lambda: list(table.glob("_data/.version-*")))  # No job waits for its note.
     for _ in range(2):
         nearjoin.run(*write, "--out", table)
     nearjoin.run(*clean)
@@ -86,11 +87,9 @@ def test_clean_keeps_the_version_that_an_unknown_cluster_will_read(
     assert "keeping version 0 for job night" in nearjoin.run(*clean).stderr
     (tmp_path / "unmounted").rename(state)
     cluster.restart(cluster.coordinators[0])
-    (note,) = table.glob("_data/.version-*")
     content = note.read_bytes()
     finish(cluster)
-    wait_until(lambda: not (state / "queue/night").exists())
-    assert not note.exists()
+    wait_until(lambda: not (state / "queue/night").exists() and not note.exists())
 
     note.write_bytes(content)  # As a restore of the table would.
     nearjoin.run(*clean)
