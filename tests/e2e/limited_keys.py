@@ -18,14 +18,14 @@ def write_as_spark(minio, name, has_log):
 
 
 def join_under_keys_for(nearjoin, minio, url, folder, reads_all=False, code=0):
-    bucket, prefix = url.removeprefix("s3://").split("/", 1)
+    bucket, prefix = url.removeprefix("s3://").partition("*")[0].split("/", 1)
     arn = f"arn:aws:s3:::{bucket}"
     env = minio.env_under(
         {"Action": "s3:GetObject", "Resource": f"{arn}/*" if reads_all else f"{arn}/{prefix}*"},
         {
             "Action": "s3:ListBucket",
             "Resource": arn,
-            "Condition": {"StringLike": {"s3:prefix": f"{prefix}*"}},
+            "Condition": {"StringLike": {"s3:prefix": [f"{prefix}*", *(["items/"] if "*" in url else [])]}},
         },
     )
     return nearjoin.run("join", "--queries", url, "--base", url, "--out", folder / "out", env=env, code=code)

@@ -129,9 +129,14 @@ std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder,
 
 void RequireNoDeniedLog(Store& store, const std::string& input, const std::string& root,
                         std::span<const ObjectInfo> files) {
-  if (!IsS3(root) || files.empty() || NameOf(root).find('=') == std::string_view::npos) return;
-  std::string table = root;
-  while (NameOf(table).find('=') != std::string_view::npos) table = FolderOf(table);
+  if (!IsS3(root) || files.empty()) return;
+  const auto is_partition = [](const std::string& folder) {
+    return NameOf(folder).find('=') != std::string_view::npos;
+  };
+  // A glob may choose partitions below its root, and lists nothing beside them.
+  std::string table = is_partition(root) || input == root ? root : FolderOf(files[0].url);
+  if (!is_partition(table)) return;
+  while (is_partition(table)) table = FolderOf(table);
   const std::string log = std::format("{}/{}", table, delta::kLogFolder);
   if (NamesUnlessDenied(store, log, files[0].url)) return;
   const ManagedFormat& format = kFormats[0];

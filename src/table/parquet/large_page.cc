@@ -32,6 +32,17 @@ Tag ParseTag(ByteCursor in) {
   return {1 + length_bytes + literal + 1, literal + 1};
 }
 
+// The most bytes that a decompressor keeps to refer back to, as the header of its stream says.
+uint64_t WindowBytes(arrow::Compression::type codec, ByteCursor header) {
+  if (codec == arrow::Compression::GZIP) return kBlockBytes;
+  if (codec == arrow::Compression::BROTLI) return uint64_t{1} << (17 + header.Byte() / 2 % 8);
+  for (int magic = 0; magic < 4; ++magic) header.Byte();
+  constexpr uint64_t kSingleSegment = 0x20;
+  if ((header.Byte() & kSingleSegment) != 0) return UINT64_MAX;
+  const uint64_t size = header.Byte();
+  return (8 + size % 8) << (7 + size / 8);
+}
+
 }  // namespace
 
 bool LargePage::Reads(arrow::Compression::type codec) {
@@ -79,6 +90,9 @@ void LargePage::DecompressNext(std::span<uint8_t> out) {
 
 BufferPtr LargePage::PartOfStream(uint64_t offset, uint64_t count) {
   if (!last_ || offset < last_begin_) {
+    const BufferPtr header = fetch_(0, std::min(kScannedBytes, stored_bytes_));
+    window_.emplace(std::min(
+        plain_bytes_, WindowBytes(codec_->compression_type(), ByteCursor(header->span_as<uint8_t>()))));
     stream_ = Expect(codec_->MakeDecompressor());
     stored_at_ = plain_at_ = 0;
   }

@@ -7,8 +7,10 @@
 #include <arrow/util/compression.h>
 
 #include <functional>
+#include <optional>
 #include <span>
 
+#include "base/reading_room.h"
 #include "table/file/file_bytes.h"
 
 namespace nearjoin::table {
@@ -37,6 +39,7 @@ class LargePage {
   uint64_t stored_bytes_;
   uint64_t plain_bytes_;
   arrow::util::Codec* codec_;
+  std::optional<CountedBytes> window_;
   std::shared_ptr<arrow::util::Decompressor> stream_;
   uint64_t stored_at_ = 0;
   uint64_t plain_at_ = 0;

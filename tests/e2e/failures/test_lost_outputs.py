@@ -64,7 +64,7 @@ def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
     start_cluster, small_tables, tmp_path
 ):
     if int(subprocess.check_output(["stat", "-c", "%W", tmp_path])) == 0:
-        pytest.skip("this file system keeps no birth times")
+        pytest.xfail("a known issue where the file system keeps no birth times")
     out, moved = tmp_path / "share/live/out", tmp_path / "share/attic/out"
     cluster = published_by_a_dead_leader(start_cluster, small_tables, out, tmp_path)
     moved.parent.mkdir()

@@ -70,6 +70,15 @@ def test_large_pages_of_nested_text(nearjoin, tmp_path, nest):
     assert_carried(tmp_path, base)
 
 
+@pytest.mark.parametrize("level", [3, 22])
+def test_the_window_of_zstd_counts_as_memory(nearjoin, tmp_path, level):
+    base = make_table(noise(ROWS, 8), extra=["a" * 1000] * ROWS)
+    one_page = {"use_dictionary": False, "data_page_size": 1 << 30, "max_rows_per_page": ROWS}
+    write = functools.partial(pq.write_table, compression="zstd", compression_level=level, **one_page)
+    run = run_within(nearjoin, 128, *join_of(tmp_path, base, write), "--base-columns", "extra", code=None)
+    assert run.returncode == 0 if level == 3 else "does not fit" in run.stderr
+
+
 def test_a_struct_of_many_texts(nearjoin, tmp_path):
     base = make_table(noise(30_000, 8), extra=struct_of(120, 30_000, 40))
     run_within(nearjoin, 200, *join_of(tmp_path, base, pq.write_table), "--base-columns", "extra")

@@ -15,7 +15,7 @@ def minio(tmp_path_factory):
         yield server
 
 
-@pytest.mark.parametrize("folder", ["shop=1", "shop=1/day=2"])
+@pytest.mark.parametrize("folder", ["shop=1", "shop=1/day=2", "shop=*"])
 def test_a_partition_that_deltalake_wrote_is_refused(nearjoin, minio, tmp_path, folder):
     bucket = minio.new_bucket()
     write_deltalake(
@@ -36,6 +36,11 @@ def test_any_partition_is_refused_if_its_log_may_be_read(nearjoin, minio, tmp_pa
 def test_a_partition_of_plain_files_is_joined(nearjoin, minio, tmp_path, name, reads_all):
     partition = write_as_spark(minio, name, has_log=False)
     join_under_keys_for(nearjoin, minio, partition, tmp_path, reads_all=reads_all)
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
+
+
+def test_a_glob_of_plain_partitions_is_joined(nearjoin, minio, tmp_path):
+    join_under_keys_for(nearjoin, minio, write_as_spark(minio, SPARK_NAME, has_log=False) + "*", tmp_path)
     assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
 
 
