@@ -26,7 +26,7 @@ constexpr int kMostSwallowedCalls = 16;
 
 // The bucket or the mount point. It follows no links, since that could hang too.
 std::string MountOf(const std::string& url) {
-  if (IsS3(url)) return url.substr(0, url.find('/', kS3Scheme.size()));
+  if (IsS3(url)) return BucketUrlOf(url);
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
   std::string nearest = "/";
   std::array<char, 8192> line{};

@@ -43,4 +43,8 @@ std::optional<std::string> SpellThrough(const std::string& folder, const std::st
 // Whether `text` starts with a scheme, as in s3://bucket or file:/path.
 bool HasScheme(std::string_view text);
 
+inline std::string BucketUrlOf(const std::string& s3_url) {
+  return s3_url.substr(0, s3_url.find('/', kS3Scheme.size()));
+}
+
 }  // namespace nearjoin

@@ -3,20 +3,31 @@
 #include <algorithm>
 
 #include "job/readers.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr size_t kMostAtOnce = 4;
+constexpr size_t kMostAtOnce = 2;
 constexpr int kTriesOfADeletion = 7;
 constexpr double kLongestPauseSeconds = 64 * kBeatSeconds;
+
+std::set<std::string> BucketsRead(const Plan& plan) {
+  std::set<std::string> buckets;
+  for (const auto& [url, version] : VersionsRead(plan)) {
+    if (IsS3(url)) buckets.insert(BucketUrlOf(url));
+  }
+  return buckets;
+}
 
 }  // namespace
 
 Detached NoteKeeper::Keep(std::shared_ptr<const Plan> plan) {
   if (!MayLeaveNotes(*plan)) co_return;
+  Line& line = lines_[BucketsRead(*plan)];
   const auto change = [&](auto* function, bool is_urgent) {
-    return SucceedsInTurn([function, plan, &store = runtime_.store()] { function(store, *plan); }, is_urgent);
+    return SucceedsInTurn(
+        line, [function, plan, &store = runtime_.store()] { function(store, *plan); }, is_urgent);
   };
   const auto reader = std::make_shared<Reader>();
   readers_[plan->job_id()].reader = reader;
@@ -56,15 +67,15 @@ Future<> NoteKeeper::Drop(const std::string& job_id) {
   });
 }
 
-Future<bool> NoteKeeper::SucceedsInTurn(std::function<void()> work, bool is_urgent) {
-  if (++calls_ > kMostAtOnce) {
+Future<bool> NoteKeeper::SucceedsInTurn(Line& line, std::function<void()> work, bool is_urgent) {
+  if (++line.calls > kMostAtOnce) {
     co_await scope_.Expect(
-        [&](const auto& wake) { is_urgent ? waiting_.push_front(wake) : waiting_.push_back(wake); });
+        [&](const auto& wake) { is_urgent ? line.waiting.push_front(wake) : line.waiting.push_back(wake); });
   }
   const bool succeeded = co_await scope_.Succeeds(std::move(work));
-  if (--calls_ >= kMostAtOnce) {
-    const Future<>::Promise next = waiting_.front();
-    waiting_.pop_front();
+  if (--line.calls >= kMostAtOnce) {
+    const Future<>::Promise next = line.waiting.front();
+    line.waiting.pop_front();
     next();
   }
   co_return succeeded;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "cluster/scope.h"
@@ -37,13 +38,18 @@ class NoteKeeper {
     Future<>::Promise on_ended;  // Owns the coroutine, which therefore must not own it.
   };
 
+  // For the jobs that read the same buckets, so that one which hangs holds up no other's notes.
+  struct Line {
+    size_t calls = 0;  // Running or waiting.
+    std::deque<Future<>::Promise> waiting;
+  };
+
   // Only a few run at once, so that a store that hangs leaves threads for the jobs.
-  Future<bool> SucceedsInTurn(std::function<void()> work, bool is_urgent);
+  Future<bool> SucceedsInTurn(Line& line, std::function<void()> work, bool is_urgent);
 
   Runtime& runtime_;
   std::map<std::string, Kept> readers_;
-  size_t calls_ = 0;  // Running or waiting.
-  std::deque<Future<>::Promise> waiting_;
+  std::map<std::set<std::string>, Line> lines_;
   Scope scope_{runtime_};
 };
 

@@ -70,6 +70,26 @@ def test_no_clean_up_waits_for_the_deletion_of_a_note(nearjoin, start_cluster, m
         cluster.down()
 
 
+def test_a_bucket_whose_writes_hang_holds_up_no_other_note(nearjoin, start_cluster, minio, join, read, table):
+    bucket, is_over = minio.new_bucket(), threading.Event()
+
+    def hold(exchange):
+        if exchange.command == "PUT":
+            is_over.wait(300)
+        exchange.pass_on()
+
+    nearjoin.run(*join, "--out", f"{bucket}/table", env=minio.env)
+    with s3_front(minio, hold) as env:
+        cluster = start_cluster(1, *SMALL, env=env)
+        for job in "abcd":
+            read(cluster, f"{bucket}/table", ["--job-id", job, *WAITING[2:]])
+        read(cluster, table, WAITING)
+        wait_until(lambda: notes_in(table))
+        assert not notes_in_bucket(minio, bucket)
+        is_over.set()
+        cluster.down()
+
+
 def test_a_note_is_written_and_deleted_after_a_passing_fault(nearjoin, start_cluster, minio, join, read):
     bucket, failing = minio.new_bucket(), {"PUT", "DELETE"}
 
