@@ -208,8 +208,9 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   layout.set_fewest_workers(1);
   const uint64_t task_bytes = std::max(kBytesPerListedFile * std::max<size_t>(FilesIn(inputs), 1),
                                        kListingsPerTask * plan.opening().plain_bytes());
-  layout.set_reads_per_worker(std::clamp<uint64_t>(plan.fleet().memory_bytes() / 2 / task_bytes, 1,
-                                                   plan.fleet().threads() + kSpareTasksPerWorker));
+  const uint64_t room = std::max(plan.fleet().memory_bytes(), kProcessBytes) - kProcessBytes;
+  layout.set_reads_per_worker(
+      std::clamp<uint64_t>(room / 2 / task_bytes, 1, plan.fleet().threads() + kSpareTasksPerWorker));
   layout.set_reads_per_fleet(FirstReadsOf(plan.fleet(), layout));
   const uint64_t slots =
       std::min(layout.reads_per_fleet(), plan.fleet().workers() * layout.reads_per_worker());

@@ -1,6 +1,7 @@
 // The plan in which workers open the files of a job.
 #include <format>
 
+#include "base/reading_room.h"
 #include "job/admission.h"
 #include "job/replanning.h"
 #include "support/tables.h"
@@ -27,6 +28,10 @@ TEST(OpeningTest, AWorkerWithRoomForOneTaskAtOnceGetsTasksForBothTables) {
 
   EXPECT_EQ(plan.layout().reads_per_worker(), 1);
   EXPECT_EQ(plan.steps(0).tasks(), 3);
+
+  // The process's own memory is no room for tasks.
+  LayOutFor(plan, {.machines = {{.threads = 1, .memory_bytes = kProcessBytes + small.memory_bytes}}});
+  EXPECT_EQ(plan.layout().reads_per_worker(), 1);
 }
 
 }  // namespace
