@@ -13,3 +13,12 @@ good reads of the job's marker counts as damaged, and is made again.
 **Tests.** `UnreadablePartsTest`.
 
 **Cost.** None without errors. An object on S3 that always fails is still waited for, since that looks like a throttled prefix.
+
+## The other read-backs
+
+An independent test of this fix found both mistakes again.
+
+| Where | Fix | Test |
+|---|---|---|
+| One failed read discarded a whole `.parquet` result | Each read is tried eight times | `test_a_failed_read_does_not_discard_that_file` |
+| An unreadable copy of a partition was taken up by every try | The fourth try writes it again | `ACopyWhoseReadsKeepFailingIsMadeAgain` |

@@ -26,6 +26,7 @@ namespace {
 constexpr std::string_view kCopyPrefix = "0-copy-";
 constexpr const char* kUntypedTag = "nearjoinUntyped";
 
+constexpr int kReadsOfOneCopy = 4;
 constexpr const char* kTooSlow = "copying them takes too long";
 
 // Stops a long copy midway.
@@ -276,8 +277,10 @@ std::vector<std::optional<NewFile>> Retyping::CopyAll(const std::vector<Order>& 
   // Only now, so that damage has little time between the reading and the commit.
   std::vector<std::optional<NewFile>> files(orders.size());
   for (size_t i = 0; i < orders.size(); ++i) {
+    int tries = 0;
     Advance(orders[i], paths[i], [&] {
-      if (ReadBack(orders[i], paths[i])) return;
+      // Damage may show only as reads that keep failing.
+      if (++tries % kReadsOfOneCopy != 0 && ReadBack(orders[i], paths[i])) return;
       Write(orders[i], columns, paths[i]);
       if (ReadBack(orders[i], paths[i])) return;
       throw Error(ErrorKind::kInput,

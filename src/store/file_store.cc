@@ -333,9 +333,18 @@ class FileUpload final : public Upload {
   void ReadBack() const {
     std::string piece(1 << 20, '\0');
     uint32_t crc = 0;
-    for (uint64_t at = 0; const ssize_t count = posix::ReadSome(file_, at, piece); at += count) {
-      if (count < 0) Fail("read back", path_);
+    const auto read = [&](uint64_t at) {
+      constexpr int kMostTries = 8;  // A fault here costs the whole file.
+      for (int tries = 1;; ++tries) {
+        if (const ssize_t count = posix::ReadSome(file_, at, piece); count >= 0) return count;
+        if (tries == kMostTries) Fail("read back", path_);
+      }
+    };
+    for (uint64_t at = 0;;) {
+      const ssize_t count = read(at);
+      if (count == 0) break;
       crc = Crc32(std::string_view(piece).substr(0, count), crc);
+      at += count;
     }
     if (crc == appended_crc_) return;
     throw Error(ErrorKind::kUnavailable,

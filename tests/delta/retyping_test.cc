@@ -219,6 +219,19 @@ TEST_F(Retypings, NoOptionalCopyFailsAJob) {
   }
 }
 
+TEST_F(Retypings, ACopyWhoseReadsKeepFailingIsMadeAgain) {
+  AddCompactedFiles(1);
+  Publication job = Night("a", arrow::int64());
+  std::map<std::string, std::string> first_versions;
+  job.read_back = [&](const ObjectInfo& copy) {
+    if (first_versions.try_emplace(copy.url, copy.version).first->second == copy.version)
+      throw Error(ErrorKind::kUnavailable, "Input/output error");
+    return std::optional<uint64_t>(1);
+  };
+  EXPECT_EQ(Publish(store, kTable, job), 2);
+  EXPECT_EQ(compacted_conversions, 2);
+}
+
 TEST_F(Retypings, AnOptionalCopyThatIsDeletedLeavesItsOriginal) {
   Publish(store, kTable, Night("first", arrow::null()));
   Publication job = Night("a", arrow::int64());

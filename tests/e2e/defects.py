@@ -149,6 +149,10 @@ def failing_delete(folder):
     return _preloading("failed_delete.cc", f"{folder}/delete.so")
 
 
+def flaky_reads(pattern, mark):
+    return _preloading("flaky_reads.cc", f"{mark}.so", f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"')
+
+
 def flipping_once(pattern, mark):
     """An environment, in which the first such file to be synced gets a wrong bit. That makes `mark`."""
     return _preloading("flip_at_sync.cc", f"{mark}.so", f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"')

@@ -76,6 +76,18 @@ TEST_F(BacklogTest, KnownIssueEachJobForAFullDiskHoldsTheWorkersInTurn) {
   EXPECT_TRUE(CommitsWithin(200));
 }
 
+TEST_F(BacklogTest, KnownIssueSoDoesEachJobWhoseInputIsListedAndUnreadable) {
+  QueueAll();
+  const auto fail_files = [](Process& /*process*/, const std::string& url) {
+    if (url.starts_with("/lake/") && url.ends_with(".parquet"))
+      throw Error(ErrorKind::kUnavailable, "Input/output error");
+  };
+  world.at("first").defects.on_store = fail_files;
+  for (const Address& worker : workers) world.at(worker).defects.on_store = fail_files;
+  world.Start("w0");
+  EXPECT_FALSE(CommitsWithin(120));
+}
+
 TEST_F(BacklogTest, AWorkerWithADeadMountDoesNotKeepAJobWaitingForADeletedOutput) {
   Queue(job, "/out", "/in/rows");
   world.Crash("first");

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
-from defects import A_PART, flipping_once, paused_after
+from defects import A_PART, flaky_reads, flipping_once, paused_after
 from deltalake import DeltaTable
 
 
@@ -46,3 +46,10 @@ def test_the_one_file_that_the_parts_are_joined_into(nearjoin, small_tables, tmp
     nearjoin.run("join", *small_tables, "--out", out, env=flipping_once(f"{tmp_path}/*tmp*", mark))
     assert mark.exists()
     assert pq.read_table(out, page_checksum_verification=True).equals(sound)
+
+
+def test_a_failed_read_does_not_discard_that_file(nearjoin, small_tables, tmp_path):
+    out, mark = tmp_path / "out.parquet", tmp_path / "failed"
+    job = nearjoin.start("join", *small_tables, "--out", out, env=flaky_reads(f"{tmp_path}/*tmp*", mark))
+    assert job.wait(60) == 0
+    assert mark.exists()

@@ -1,0 +1,11 @@
+# A backlog for a share that fails only reads holds up a sound job
+
+**Found by** an independent test of the watch on queued jobs' tables, with injected errors.
+
+**How it shows.** Behind six such jobs, a sound one had not started after 150 s. Each held the workers for about 40 s.
+
+**Cause.** The leader's probe of an input folder reads no byte of a file, so it finds that share alive.
+
+**Still open.** No fix has been tried. The probe could read one of the plan's files.
+
+**Test.** `KnownIssueSoDoesEachJobWhoseInputIsListedAndUnreadable`.
