@@ -11,3 +11,6 @@
 **Test.** `test_a_bucket_whose_writes_hang_holds_up_no_other_note`.
 
 **Cost.** None.
+
+**Remainder.** All file systems share four places, so hung writes on one can delay a note on another until their deadline. With only two places,
+an independent test met that with two jobs.

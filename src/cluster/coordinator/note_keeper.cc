@@ -8,7 +8,7 @@
 namespace nearjoin {
 namespace {
 
-constexpr size_t kMostAtOnce = 2;
+constexpr size_t kMostAtOnce = 4;
 constexpr int kTriesOfADeletion = 7;
 constexpr double kLongestPauseSeconds = 64 * kBeatSeconds;
 
