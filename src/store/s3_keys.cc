@@ -47,8 +47,14 @@ Aws::Auth::AWSCredentials KeysInUpperCase(const std::string& profile) {
     Aws::Auth::AWSCredentials keys(value("aws_access_key_id"), value("aws_secret_access_key"),
                                    value("aws_session_token"));
     if (is_overlooked) return keys;
+    if (!keys.GetAWSAccessKeyId().empty()) break;
   }
   return {};
+}
+
+bool HasRole(const std::string& profile) {
+  return !Aws::Config::GetCachedCredentialsProfile(profile).GetRoleArn().empty() ||
+         !Aws::Config::GetCachedConfigProfile(profile).GetRoleArn().empty();
 }
 
 }  // namespace
@@ -73,7 +79,9 @@ S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
     names_a_source_ = IsNamed(*source, config.profileName);
     if (names_a_source_) break;
     if (!Is<Aws::Auth::ProfileCredentialsProvider>(*source)) continue;
-    sources_.push_back(
+    // They come before any keys that the SDK finds in the profile, but not before its role.
+    sources_.insert(
+        sources_.end() - (HasRole(config.profileName) ? 0 : 1),
         std::make_shared<Aws::Auth::SimpleAWSCredentialsProvider>(KeysInUpperCase(config.profileName)));
   }
 }

@@ -301,6 +301,22 @@ def test_python_reads_with_the_keys_of_the_job(server, monkeypatch, tmp_path, pr
     subprocess.run([sys.executable, "-c", script], check=True)  # Arrow may read the file only once.
 
 
+@pytest.mark.parametrize(
+    "spellings", [(str.upper, str.lower), (str.lower, str.upper)], ids=["upper", "lower"]
+)
+def test_the_credentials_file_comes_first_in_either_case(server, monkeypatch, tmp_path, spellings):
+    secrets = {"AWS_SHARED_CREDENTIALS_FILE": server.secret_key, "AWS_CONFIG_FILE": "another"}
+    out = f"{server.new_bucket()}/t"
+    for spell, (variable, secret) in zip(spellings, secrets.items(), strict=True):
+        keys = f"{spell('aws_access_key_id')}={server.access_key}\n{spell('aws_secret_access_key')}={secret}"
+        (tmp_path / variable).write_text(f"[default]\n{keys}\n")
+        monkeypatch.setenv(variable, str(tmp_path / variable))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    script = f"import nearjoin; assert len(nearjoin.join([[1.0]], [[1.0]], out='{out}').to_arrow()) == 1"
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
 def test_a_result_is_read_after_a_checkpoint_with_a_sidecar(server):
     bucket = server.new_bucket().removeprefix("s3://")
 
