@@ -12,5 +12,4 @@
 
 **Cost.** One more listing for a glob of partitions on S3.
 
-**Still open.** An independent test of this fix got deleted rows from `t/part-*`, in a table with no partitions. The check could run for every glob, and for each
-folder that it matches. That has not been tried. `test_a_glob_over_a_table_without_partitions_is_refused` is expected to fail.
+**Remainder.** [A table may have no partitions](files-below-a-denied-log.md).

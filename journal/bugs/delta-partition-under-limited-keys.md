@@ -14,5 +14,11 @@ A copy of such files is refused too, until the keys may list the place of the lo
 
 **Cost.** One more listing for such a folder. If it is denied, about fourteen small requests.
 
-**Left.** We know of nothing in a name or footer that tells Spark's Delta files from its plain ones. To refuse both would break sound jobs.
-`tests/known_issues/test_unseen_log.py` shows it.
+**Left.** Spark's files, under keys that may neither list nor read the log. `tests/known_issues/test_unseen_log.py` shows it.
+
+No check can tell them from plain files. `CONVERT TO DELTA` and a delete by deletion vector change no data file, and add only objects outside the partition. So a plain
+partition and one with deleted rows can give such keys the same answer to every request. That test and `test_a_partition_of_plain_files_is_joined` are such a pair.
+The same holds for plain files that deltalake converted, and for the files of an Iceberg or Hudi table whose metadata is denied.
+
+The only sound rule would refuse every input unless its keys may list the place of a log in each folder above it, up to the bucket. That would refuse all keys that are
+limited to a prefix, so we did not take it.

@@ -1,7 +1,6 @@
 """A Delta table's files are no plain files, whatever the keys may see."""
 
-from deltalake import write_deltalake
-from limited_keys import ROWS, SPARK_NAME, join_under_keys_for, write_as_spark
+from limited_keys import SPARK_NAME, join_under_keys_for, write_as_spark
 from minio import Minio
 from open_bugs import known_issue, setting_up
 
@@ -11,15 +10,4 @@ def test_sparks_delta_partition_is_refused_under_keys_for_it_alone(nearjoin, tmp
     with setting_up(), Minio(tmp_path / "minio") as minio:
         partition = write_as_spark(minio, SPARK_NAME, has_log=True)
         run = join_under_keys_for(nearjoin, minio, partition, tmp_path, reads_all=not trigger, code=None)
-    assert "Delta table" in run.stderr
-
-
-@known_issue("only a partition's folder makes it look for a denied log")
-def test_a_glob_over_a_table_without_partitions_is_refused(nearjoin, tmp_path, trigger):
-    with setting_up(), Minio(tmp_path / "minio") as minio:
-        table = f"{minio.new_bucket()}/items"
-        write_deltalake(table, ROWS, storage_options=minio.storage_options)
-        run = join_under_keys_for(
-            nearjoin, minio, table + ("/part-*" if trigger else "/*.parquet"), tmp_path, code=None
-        )
     assert "Delta table" in run.stderr

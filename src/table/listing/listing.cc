@@ -181,6 +181,7 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
   Listing listing;
   std::string common_root = found[0].root;
   std::set<std::string> checked;
+  std::set<std::string> checked_for_denials;
   std::map<std::string, std::string_view> taken;  // The name under which each real file came.
   for (size_t i = 0; i < urls.size(); ++i) {
     if (found[i].delta_table) {
@@ -222,7 +223,7 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
       if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(file.url));
     }
     RequireOutsideManagedTables(store, urls[i], folders, files.empty() ? urls[i] : files[0].url, pool);
-    if (!folders.empty()) RequireNoDeniedLog(store, urls[i], found[i].root, files);
+    RequireNoDeniedLog(store, urls[i], found[i].root, files, checked_for_denials);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }

@@ -36,6 +36,7 @@ constexpr ManagedFormat kFormats[] = {
     {"Lance", "_versions", ".manifest",
      "open it with lance.dataset and pass that to nearjoin.join in Python, or export it to Parquet"},
 };
+constexpr const ManagedFormat& kDelta = kFormats[0];
 
 [[noreturn]] void Refuse(const std::string& input, const ManagedFormat& format, const std::string& table) {
   throw Error(ErrorKind::kInput,
@@ -53,26 +54,6 @@ bool MayHoldTableData(const std::string& table, const std::string& url) {
   return url == table || std::ranges::none_of(SegmentsBelow(table, url), [](std::string_view name) {
            return IsHiddenFolder(name) && name != delta::kCompanionRoot && name != "_change_data";
          });
-}
-
-bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format,
-             const std::string& witness) {
-  const std::string metadata = folder + "/" + format.metadata_folder;
-  const auto is_marker = [&](const std::string& name) { return format.IsMarker(name); };
-  if (IsS3(folder)) return std::ranges::any_of(NamesIfAllowed(store, metadata, witness), is_marker);
-  try {
-    RequireNoLinkToNothing(metadata);
-    return std::ranges::any_of(store.ListNamesAnywhere(metadata), is_marker);
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kInput) throw;
-    // The way to the input is open, so the folder is there. Iceberg's has a common name, and counts only
-    // beside its `data`.
-    if (!IsHidden(format.metadata_folder) && !SpellThrough(folder + "/data", witness)) return false;
-    throw Error(error.kind(),
-                std::format("{}, so {} may be a {} table, whose files can hold old and deleted rows",
-                            error.what(), folder, format.name),
-                error.hint());
-  }
 }
 
 std::optional<std::vector<std::string>> NamesUnlessDenied(Store& store, const std::string& folder,
@@ -121,6 +102,35 @@ bool MayReadFromLog(Store& store, const std::string& table) {
   });
 }
 
+bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format,
+             const std::string& witness) {
+  const std::string metadata = folder + "/" + format.metadata_folder;
+  const auto is_marker = [&](const std::string& name) { return format.IsMarker(name); };
+  if (IsS3(folder)) {
+    const auto names = NamesUnlessDenied(store, metadata, witness);
+    return names ? std::ranges::any_of(*names, is_marker)
+                 : &format == &kDelta && MayReadFromLog(store, folder);
+  }
+  try {
+    RequireNoLinkToNothing(metadata);
+    return std::ranges::any_of(store.ListNamesAnywhere(metadata), is_marker);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInput) throw;
+    // The way to the input is open, so the folder is there. Iceberg's has a common name, and counts only
+    // beside its `data`.
+    if (!IsHidden(format.metadata_folder) && !SpellThrough(folder + "/data", witness)) return false;
+    throw Error(error.kind(),
+                std::format("{}, so {} may be a {} table, whose files can hold old and deleted rows",
+                            error.what(), folder, format.name),
+                error.hint());
+  }
+}
+
+std::string AbovePartitions(std::string folder) {
+  while (NameOf(folder).find('=') != std::string_view::npos) folder = FolderOf(folder);
+  return folder;
+}
+
 }  // namespace
 
 std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder, const std::string& witness) {
@@ -128,26 +138,23 @@ std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder,
 }
 
 void RequireNoDeniedLog(Store& store, const std::string& input, const std::string& root,
-                        std::span<const ObjectInfo> files) {
-  if (!IsS3(root) || files.empty()) return;
-  const auto is_partition = [](const std::string& folder) {
-    return NameOf(folder).find('=') != std::string_view::npos;
-  };
-  // A glob may choose partitions below its root, and lists nothing beside them.
-  std::string table = is_partition(root) || input == root ? root : FolderOf(files[0].url);
-  if (!is_partition(table)) return;
-  while (is_partition(table)) table = FolderOf(table);
+                        std::span<const ObjectInfo> files, std::set<std::string>& checked) {
+  if (!IsS3(root)) return;
+  // A folder is listed whole, and so are those that a glob matches, which shows any log within them.
+  const std::string table = AbovePartitions(root);
+  if (table == input || checked.contains(root)) return;
+  const auto file = std::ranges::find_if(files, [&](const ObjectInfo& object) {
+    return IsNamedAsByDeltalake(object) && AbovePartitions(FolderOf(object.url)) == table;
+  });
+  if (file == files.end()) return;
+  checked.insert(root);
   const std::string log = std::format("{}/{}", table, delta::kLogFolder);
-  if (NamesUnlessDenied(store, log, files[0].url)) return;
-  const ManagedFormat& format = kFormats[0];
-  if (MayReadFromLog(store, table)) Refuse(input, format, table);
-  const auto file = std::ranges::find_if(files, IsNamedAsByDeltalake);
-  if (file == files.end() || !HasWriterOfDeltalake(store, *file)) return;
+  if (NamesUnlessDenied(store, log, files[0].url) || !HasWriterOfDeltalake(store, *file)) return;
   throw Error(ErrorKind::kInput,
-              std::format("{} seems to be a partition of the Delta table {}, so it can hold old and deleted "
+              std::format("{} seems to take in files of the Delta table {}, which can hold old and deleted "
                           "rows: deltalake wrote {}, and the keys may not list {}",
                           input, table, file->url, log),
-              std::format("{}; if it is no such table, let the keys list that folder", format.hint));
+              std::format("{}; if it is no such table, let the keys list that folder", kDelta.hint));
 }
 
 void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,

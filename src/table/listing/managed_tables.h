@@ -19,10 +19,11 @@ std::vector<std::string> NamesIfAllowed(Store& store, const std::string& folder,
 void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
                                  const std::string& witness, Pool& pool);
 
-// Keys for one partition of a Delta table are denied its log, just as keys for a plain folder are. This
-// throws kInput if other signs show that `root`, which holds `files`, is such a partition.
+// Keys for some files of a Delta table are denied its log, just as keys for plain files are. This throws
+// kInput if `files`, which `input` found in `root`, seem to be such a table's. It passes over the `checked`
+// roots, and adds to them.
 void RequireNoDeniedLog(Store& store, const std::string& input, const std::string& root,
-                        std::span<const ObjectInfo> files);
+                        std::span<const ObjectInfo> files, std::set<std::string>& checked);
 
 // Throws kInput if one of `files`, which `input` takes in, lies in such a table whose metadata is among
 // `seen`.

@@ -2,7 +2,7 @@
 
 import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from harness import INPUT
 from limited_keys import ROWS, SPARK_NAME, join_under_keys_for, write_as_spark
 from minio import Minio
@@ -23,6 +23,54 @@ def test_a_partition_that_deltalake_wrote_is_refused(nearjoin, minio, tmp_path, 
     )
     run = join_under_keys_for(nearjoin, minio, f"{bucket}/items/{folder}", tmp_path, code=INPUT)
     assert f"Delta table {bucket}/items," in run.stderr
+
+
+@pytest.mark.parametrize("name", ["part-*", "part-*.parquet", "{}"])
+def test_files_of_a_table_without_partitions_are_refused(nearjoin, minio, tmp_path, name):
+    table = f"{minio.new_bucket()}/items"
+    write_deltalake(table, ROWS, storage_options=minio.storage_options)
+    [file] = DeltaTable(table, storage_options=minio.storage_options).file_uris()
+    url = f"{table}/{name.format(file.rpartition('/')[2])}"
+    assert f"Delta table {table}," in join_under_keys_for(nearjoin, minio, url, tmp_path, code=INPUT).stderr
+
+
+def test_such_a_file_is_refused_after_a_plain_one_in_its_folder(nearjoin, minio, tmp_path):
+    table = f"{minio.new_bucket().removeprefix('s3://')}/items"
+    write_deltalake(f"s3://{table}", ROWS, storage_options=minio.storage_options)
+    [file] = DeltaTable(f"s3://{table}", storage_options=minio.storage_options).file_uris()
+    pq.write_table(ROWS, f"{table}/part-plain", filesystem=minio.filesystem)
+    env = minio.env_under({"Action": "s3:GetObject", "Resource": f"arn:aws:s3:::{table}/part-*"})
+    plain = f"s3://{table}/part-plain"
+    command = ["join", "--queries", plain, "--base", plain, "--out", tmp_path / "out"]
+    nearjoin.run(*command, env=env)
+    assert "Delta table" in nearjoin.run(*command, "--base", file, env=env, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+@pytest.mark.parametrize(("folder", "path"), [("", "part-*"), ("", "{}"), ("Xy/", "Xy"), ("Xy/", "X*")])
+def test_other_files_are_refused_only_below_a_log(nearjoin, minio, tmp_path, folder, path, has_log):
+    table = write_as_spark(minio, SPARK_NAME, has_log).rpartition("/")[0]
+    name = SPARK_NAME.replace(".c000", "-c000")
+    pq.write_table(ROWS, f"{table.removeprefix('s3://')}/{folder}{name}", filesystem=minio.filesystem)
+    url = f"{table}/{path.format(name)}"
+    if has_log:
+        run = join_under_keys_for(nearjoin, minio, url, tmp_path, reads_all=True, code=INPUT)
+        assert f"Delta table {table}," in run.stderr
+        return
+    for reads_all in False, True:
+        join_under_keys_for(nearjoin, minio, url, tmp_path, reads_all)
+        assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
+
+
+def test_a_folder_with_a_copy_of_deltalakes_file_is_joined(nearjoin, minio, tmp_path):
+    write_deltalake(tmp_path / "table", ROWS)
+    [file] = (tmp_path / "table").glob("*.parquet")
+    folder = f"{minio.new_bucket()}/items"
+    with minio.filesystem.open_output_stream(f"{folder.removeprefix('s3://')}/{file.name}") as copy:
+        copy.write(file.read_bytes())
+    for url in folder, f"{folder}/*.parquet":
+        join_under_keys_for(nearjoin, minio, url, tmp_path)
+        assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
 
 
 def test_any_partition_is_refused_if_its_log_may_be_read(nearjoin, minio, tmp_path):
