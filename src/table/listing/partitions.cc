@@ -81,7 +81,7 @@ void AddHivePartitions(const std::string& root, Listing& listing, ListingRoom& r
       if (equals == std::string_view::npos || equals == 0) continue;
       const std::string key = arrow::util::UriUnescape(folder.substr(0, equals));
       const std::string value = arrow::util::UriUnescape(folder.substr(equals + 1));
-      const bool is_null = value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL";
+      const bool is_null = value == kHiveNull || value == "NULL";
       if (const auto above = file.partition_values.find(key);
           above != file.partition_values.end() && above->first != key && above->second != value) {
         throw Error(ErrorKind::kInput,

@@ -13,6 +13,8 @@
 
 namespace nearjoin::table {
 
+inline constexpr const char* kHiveNull = "__HIVE_DEFAULT_PARTITION__";
+
 // Makes columns of the folders named KEY=VALUE below `root`, as Hive does.
 void AddHivePartitions(const std::string& root, Listing& listing, ListingRoom& room);
 

@@ -59,6 +59,28 @@ bool AllRowsHave(FileReader& reader, int column, const ScalarPtr& value) {
   return true;
 }
 
+bool HasOnlyGaps(FileReader& reader, int column) {
+  for (uint64_t first = 0; first < reader.rows(); first += kStepRows) {
+    for (const auto& piece : reader.ReadColumn(column, first, std::min(kStepRows, reader.rows() - first))) {
+      const auto values = Conform(*piece, HeldType(piece->type()));
+      for (int64_t row = 0; row < values->length(); ++row) {
+        if (values->IsNull(row)) continue;
+        const std::string text = Expect(values->GetScalar(row))->ToString();
+        if (!IsStandIn(text) && text != kHiveNull) return false;
+      }
+    }
+  }
+  return true;
+}
+
+[[noreturn]] void Refuse(const TableFile& file, const std::string& name, const std::string& text) {
+  throw UnclearColumn(
+      ErrorKind::kInput,
+      std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
+                  Quote(name), file.file().url(), Quote(name + "=" + text)),
+      "rename the column or the folders' key");
+}
+
 }  // namespace
 
 void RequireFolderFitsRows(const TableFile& file, const std::string& name,
@@ -69,11 +91,12 @@ void RequireFolderFitsRows(const TableFile& file, const std::string& name,
       text ? ValueSpelled(*text, file.reader(), column)
            : arrow::MakeNullScalar(HeldType(file.reader().schema()->field(column)->type()));
   if (StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value)) return;
-  throw UnclearColumn(
-      ErrorKind::kInput,
-      std::format("it is unclear which column is {}: {} has other values in it than its folder {}",
-                  Quote(name), file.file().url(), Quote(name + "=" + text.value_or("NULL"))),
-      "rename the column or the folders' key");
+  Refuse(file, name, text.value_or("NULL"));
+}
+
+void RequireOnlyGaps(const TableFile& file, const std::string& name) {
+  if (const int column = file.Find(name); column >= 0 && !HasOnlyGaps(file.reader(), column))
+    Refuse(file, name, "NULL");
 }
 
 }  // namespace nearjoin::table

@@ -20,4 +20,7 @@ class UnclearColumn : public Error {
 void RequireFolderFitsRows(const TableFile& file, const std::string& name,
                            const std::optional<std::string>& text);
 
+// For a file in a folder of nulls, whose own column is read. Writers also put NaN and words for a gap there.
+void RequireOnlyGaps(const TableFile& file, const std::string& name);
+
 }  // namespace nearjoin::table

@@ -42,8 +42,6 @@ constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
 
 constexpr uint64_t kFewFiles = 8;
 constexpr size_t kPreviewedFiles = 4;
-// A filter on folders should not cost the footers of a whole table.
-constexpr size_t kMostRuledOutFiles = 32;
 
 class SnapshotOpener {
  public:
@@ -60,7 +58,7 @@ class SnapshotOpener {
     snapshot_.set_has_ids(columns_.has_ids);
     if (!columns_.has_ids && !IsDeclared()) RequireClearOrder(listing_);
     // In this order, since all folders have a say in the types that the filter sees.
-    if (!spec_.where().empty()) FilterByPartition();
+    if (!spec_.where().empty()) FilterByPartition(table.listing.files);
     if (spec_.shares() > 1) KeepShare();
     if (listing_.declared) {
       snapshot_.set_table_format(listing_.declared->format);
@@ -102,12 +100,12 @@ class SnapshotOpener {
   Snapshot Open(const SurveyedFiles* surveyed) {
     if (surveyed == nullptr) {
       SurveyFiles(CountUpTo(listing_.files.size()));
+      CheckShareOfRuledOut(0, 1);
     } else {
       Require(std::cmp_equal(surveyed->files_size(), listing_.files.size()), "a survey of each file");
       facts_.resize(listing_.files.size());
       for (const FileFacts& facts : surveyed->files()) facts_.at(facts.number()) = facts;
     }
-    pool_.ParallelFor(some_ruled_out_.size(), [&](size_t i) { CheckRuledOut(some_ruled_out_[i]); });
     if (way_of_reading_) KeepFacts();
     SettleColumns();
     SettleVectors(surveyed != nullptr ? Counting::kDone : Counting::kToDo);
@@ -118,6 +116,7 @@ class SnapshotOpener {
     std::vector<uint32_t> numbers;
     for (uint32_t number = share; number < listing_.files.size(); number += shares) numbers.push_back(number);
     SurveyFiles(numbers);
+    CheckShareOfRuledOut(share, shares);
     SurveyedFiles surveyed;
     for (FileFacts& facts : facts_) {
       if ((snapshot_.filters_rows() || SkipsByLength()) && facts.is_wanted()) {
@@ -206,25 +205,20 @@ class SnapshotOpener {
 
   // Where rows have ids of their own, positions only serve to order them, so files that the filter rules out
   // are dropped.
-  void FilterByPartition() {
+  void FilterByPartition(std::span<const ListedFile> all_files) {
     const auto filter = SharedFilter(spec_.where());
     filter_columns_ = filter->columns;
     PartitionVerdict verdict = FilterPartitions(*filter, listing_, spec_.url());
     if (!IsDeclared()) filtered_folders_ = arrow::Schema(verdict.columns).field_names();
     std::vector<ListedFile> files;
-    std::vector<size_t> dropped;
     may_pass_.clear();
     for (size_t i = 0; i < listing_.files.size(); ++i) {
       if (columns_.has_ids && !verdict.may_pass[i]) {
-        dropped.push_back(i);
+        if (!filtered_folders_.empty()) ruled_out_.push_back(&all_files[i]);
         continue;
       }
       files.push_back(std::move(listing_.files[i]));
       may_pass_.push_back(verdict.may_pass[i]);
-    }
-    if (!filtered_folders_.empty()) {
-      for (const size_t place : SpreadFromLast(dropped.size(), kMostRuledOutFiles))
-        some_ruled_out_.push_back(std::move(listing_.files[dropped[place]]));
     }
     listing_.files = std::move(files);
     if (verdict.is_final) return;
@@ -272,6 +266,10 @@ class SnapshotOpener {
     return bytes;
   }
 
+  bool AreWorthThreads(size_t files) const {
+    return IsS3(spec_.url()) && files >= kFilesWorthThreads && pool_.width() > 1;
+  }
+
   // Drops the other files from the listing.
   void SurveyFiles(std::span<const uint32_t> numbers) {
     const bool are_all = numbers.size() == listing_.files.size();
@@ -280,7 +278,7 @@ class SnapshotOpener {
       listing_.files.push_back(std::move(files[number]));
       may_pass_.push_back(may_pass[number]);
     }
-    const bool is_crowded = IsS3(spec_.url()) && numbers.size() >= kFilesWorthThreads && pool_.width() > 1;
+    const bool is_crowded = AreWorthThreads(numbers.size());
     Pool footer_threads(is_crowded ? kFooterThreads : 0);
     Pool& pool = is_crowded ? footer_threads : pool_;
     PinDeclaredFiles(store_, listing_, pool, /*may_list_folders=*/are_all);
@@ -336,6 +334,14 @@ class SnapshotOpener {
     }
   }
 
+  // Any one of them may have another column of its folder's name.
+  void CheckShareOfRuledOut(uint32_t share, uint32_t shares) const {
+    const size_t files = (ruled_out_.size() + shares - 1 - share) / shares;
+    Pool footer_threads(AreWorthThreads(files) ? kFooterThreads : 0);
+    Pool& pool = AreWorthThreads(files) ? footer_threads : pool_;
+    pool.ParallelFor(files, [&](size_t i) { CheckRuledOut(*ruled_out_[share + i * shares]); });
+  }
+
   // The job does not need this file, so it may be damaged, denied or half written.
   void CheckRuledOut(const ListedFile& listed) const {
     try {
@@ -355,8 +361,10 @@ class SnapshotOpener {
   void NotePartitionValue(size_t index, const TableFile& opened, const std::string& name) {
     const auto& values = listing_.files[index].partition_values;
     const auto value = values.find(name);
-    if (value == values.end() || !value->second) return;
-    if (!IsDeclared() && !IsId(name)) RequireFolderFitsRows(opened, name, value->second);
+    if (value == values.end()) return;
+    if (!IsDeclared() && !IsId(name))
+      value->second ? RequireFolderFitsRows(opened, name, value->second) : RequireOnlyGaps(opened, name);
+    if (!value->second) return;
     const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
     const bool has_only_partitions = IsDeclared() && snapshot_.table_format() == DELTA;
     if (std::ranges::none_of(listing_.partition_columns, is_it) &&
@@ -575,7 +583,7 @@ class SnapshotOpener {
   bool has_files_;
   std::vector<std::string> filter_columns_;
   std::vector<std::string> filtered_folders_;  // Those of them for which the filter goes by folders.
-  std::vector<ListedFile> some_ruled_out_;     // By those folders.
+  std::vector<const ListedFile*> ruled_out_;   // By those folders, in the caller's listing.
   Spellings spellings_;
   arrow::FieldVector declared_for_filter_;
   uint64_t wanted_bytes_ = 0;  // Of the whole table.

@@ -280,6 +280,33 @@ def test_a_later_files_column_of_its_folders_name_is_refused(join, tmp_path, whe
     assert "unclear which column" in join("--base-where", where, *ids, code=INPUT)
 
 
+@pytest.mark.parametrize("folders", [40, 200], ids=["opened by the leader", "opened by tasks"])
+@pytest.mark.parametrize("place", [1, 2, -2, -1])
+def test_a_folder_rules_out_no_file_that_has_a_column_of_its_name(join, tmp_path, folders, place):
+    hours = range(100, 100 + folders)
+    write_hours(tmp_path, {**dict.fromkeys(hours), hours[place]: 999, 999: None})
+    assert "unclear which column" in join("--base-where", "hour = 999", code=INPUT)
+    assert "unclear which column" in join("--base-where", "hour = 998", code=INPUT)
+
+
+@pytest.mark.parametrize("first", [None, 1])
+@pytest.mark.parametrize("option", ["--base-where=hour IS NULL", "--base-columns=hour"])
+def test_values_in_a_folder_of_nulls_are_refused_however_they_are_read(join, tmp_path, first, option):
+    write_hours(tmp_path, {1: first, "NULL": 1})
+    assert "unclear which column" in join(option, code=INPUT)
+    assert join() == {(0, 0), (0, 1)}
+
+
+@pytest.mark.parametrize(
+    ("value", "gap"),
+    [(1, pa.scalar(None, pa.int64())), (1, pa.scalar(None)), (1.5, np.nan), ("a", ""), ("a", "NULL")],
+)
+def test_a_folder_of_nulls_may_hold_any_kind_of_gap(join, tmp_path, value, gap):
+    write_hours(tmp_path, {value: value, "NULL": gap})
+    assert join("--base-columns", "hour") == {(0, 0), (0, 1)}
+    assert join("--base-where", f"hour = {value!r}") == {(0, 0)}
+
+
 def test_a_later_files_values_in_a_folder_of_nulls_are_refused(join, tmp_path):
     write_hours(tmp_path, {1: None, "NULL": 1})
     assert "unclear which column" in join("--base-where", "hour = 1", code=INPUT)
