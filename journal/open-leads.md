@@ -12,13 +12,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
   allows 1 s.
 - If the worker with a job's one long task is killed 16 times in a row, about one run in ten counts that task as the killer.
 
-**Inputs and results**
-
-- An `--approx --index` job with a narrower filter that was queued across an upgrade may train another number of lists than a fresh one.
-- Under a folder `k=NULL` whose file has values in `k`, a filter's constant decides whether the job is refused.
-- An id column from folders of only nulls is refused under `--invalid skip`.
-- Keys in upper case in the AWS credentials file lose to those in the config file.
-
 **Memory**
 
 - A hung mount leaks threads, and what they hold.
