@@ -138,7 +138,13 @@ class Records {
   std::optional<int64_t> OldestInUse() const {
     std::optional<int64_t> oldest;
     for (const std::string& job_id : ledger_.QueuedJobs()) {
-      auto plan = ledger_.ReadPlan(job_id);
+      std::optional<Plan> plan;
+      try {
+        plan = ledger_.ReadPlan(job_id);
+      } catch (const DamagedRecord& damage) {
+        spdlog::warn("keeping all versions for job {}, since {}", job_id, damage.what());
+        return 0;
+      }
       if (!plan || given_up_.contains(RunIdOf(*plan))) continue;
       if (IsWithin(url_, request_.out)) plan->mutable_spec()->set_out(request_.out);
       const auto version = OldestVersionRead(*plan, request_.out);

@@ -142,13 +142,14 @@ class Committer {
           Propose(GivenUp(proposal_.status(), output_fault_ ? *output_fault_ : *input_fault_, options_));
           break;
         case CommitStep::kPublish:
-          UseOutput([&] { Settle(output_->Publish(*decided_, options_.now_us)); });
+        case CommitStep::kStartOver:
+          if (const auto later = ReadPlanToPublish())
+            return Commit(store_, *later, proposal_, options_, pool_);
+          if (!output_fault_) UseOutput([&] { Settle(output_->Publish(*decided_, options_.now_us)); });
           break;
         case CommitStep::kWithdraw:
           Withdraw();
           break;
-        case CommitStep::kStartOver:
-          return Commit(store_, ledger_.ReadOpened(plan_), proposal_, options_, pool_);
         case CommitStep::kReportSettled:
           return settled_;
         case CommitStep::kWait:
@@ -191,6 +192,18 @@ class Committer {
                 options_.gives_up);
     facts_.inputs = kChecked;
     if (input_fault_) facts_.inputs = may_blame_input && !lacks_mount() ? kUnreadable : kUnmounted;
+  }
+
+  // If this one is only the request. Damage keeps the job out of the output, as a lasting fault there would.
+  std::optional<Plan> ReadPlanToPublish() {
+    try {
+      if (plan_.has_opening()) return ledger_.ReadOpened(plan_);
+      if (plan_.steps().empty()) return ledger_.ReadRevised(plan_);
+    } catch (const DamagedRecord& damage) {
+      facts_.has_only_opening = false;
+      if (!output_fault_) UseOutput([&] { throw DamagedRecord(damage); });
+    }
+    return std::nullopt;
   }
 
   bool MayLand() const {

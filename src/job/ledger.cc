@@ -15,7 +15,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr const char* kPlan = "plan.json";
 constexpr const char* kOpened = "opened";
 constexpr const char* kOutcome = "outcome";
 constexpr const char* kEnding = "ending";
@@ -97,7 +96,7 @@ template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {
   Record record;
   const std::string url = JobFile(state_url_, job_id, name);
-  if (!(std::string_view(name) == kPlan ? ReadRequest(job_id, record) : ReadRecord(store_, url, record)))
+  if (!(std::string_view(name) == kPlanName ? ReadRequest(job_id, record) : ReadRecord(store_, url, record)))
     return std::nullopt;
   if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   // The records may have been moved since it was written.
@@ -119,7 +118,7 @@ std::optional<Record> Ledger::ReadOfRun(const std::string& job_id, const char* s
   std::optional<Plan> stored;
   for (int number = 1;; ++number) {
     auto record = Read<Record>(job_id, RecordName(stem, number).c_str());
-    if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlan);
+    if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlanName);
     if (stored) plan = &*stored;
     if (!record || plan == nullptr || IsOfRunId(record->status(), RunIdOf(*plan), plan->submitted_us()))
       return record;
@@ -136,7 +135,7 @@ Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
 }
 
 Plan Ledger::Accept(const Plan& plan) const {
-  Plan accepted = WriteOnce(plan.job_id(), kPlan, plan);
+  Plan accepted = WriteOnce(plan.job_id(), kPlanName, plan);
   PutInQueue(plan.job_id(), PackedJson(accepted));
   return accepted;
 }
@@ -145,13 +144,13 @@ Plan Ledger::Accept(const Plan& plan) const {
 bool Ledger::RestorePlan(const std::string& job_id) const {
   const auto copy = store_.Get(state_url_ + "/queue/" + job_id);
   if (!copy || !copy->starts_with('{')) return false;
-  store_.PutIfAbsent(JobFile(state_url_, job_id, kPlan), *copy);
+  store_.PutIfAbsent(JobFile(state_url_, job_id, kPlanName), *copy);
   return true;
 }
 
 // That copy also stands in for a plan that is damaged.
 bool Ledger::ReadRequest(const std::string& job_id, google::protobuf::Message& plan) const {
-  const std::string url = JobFile(state_url_, job_id, kPlan);
+  const std::string url = JobFile(state_url_, job_id, kPlanName);
   try {
     return ReadRecord(store_, url, plan) || (RestorePlan(job_id) && ReadRecord(store_, url, plan));
   } catch (const DamagedRecord& damage) {
@@ -173,7 +172,7 @@ bool Ledger::ReadRequest(const std::string& job_id, google::protobuf::Message& p
 // The ending goes first, since alone it counts for no other run, and the plan alone would be a job.
 void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
   End(ending);
-  WriteOnce(plan.job_id(), kPlan, plan);
+  WriteOnce(plan.job_id(), kPlanName, plan);
 }
 
 bool Ledger::IsQueued(const Plan& plan) const {
@@ -182,7 +181,7 @@ bool Ledger::IsQueued(const Plan& plan) const {
 }
 
 bool Ledger::Requeue(const Plan& plan) const {
-  const auto accepted = Read<Plan>(plan.job_id(), kPlan);
+  const auto accepted = Read<Plan>(plan.job_id(), kPlanName);
   if (!accepted || RunIdOf(*accepted) != RunIdOf(plan)) return false;
   PutInQueue(plan.job_id(), PackedJson(*accepted));
   return true;
@@ -204,14 +203,13 @@ std::vector<std::string> Ledger::ListQueue(bool only_older) const {
 }
 
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
-  auto accepted = Read<Plan>(job_id, kPlan);
+  auto accepted = Read<Plan>(job_id, kPlanName);
   if (!accepted || IsLaidOut(*accepted)) return accepted;
   try {
     if (auto latest = ReadRevised(*accepted)) return latest;
   } catch (const DamagedRecord&) {
-    // The request is enough for all but running the job, which meets this error again, and publishing it.
-    const auto outcome = ReadOutcome(*accepted);
-    if (outcome && outcome->status().state() == JobStatus::COMMITTED && !ReadEnding(*accepted)) throw;
+    // The request is enough for all but running the job and publishing it, which meet this error again.
+    return accepted;
   }
   return accepted;
 }
@@ -239,14 +237,15 @@ Plan Ledger::ReadOpened(const Plan& opening) const {
 }
 
 Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const {
-  auto plan = Read<Plan>(job_id, kPlan);
+  auto plan = Read<Plan>(job_id, kPlanName);
   if (plan && plan->run_id() != run_id) plan = Read<Plan>(job_id, OpenedName(run_id).c_str());
   if (plan && plan->run_id() == run_id) return std::move(*plan);
   throw NoPlanError(state_url_);
 }
 
 void Ledger::RequireJob(const std::string& job_id) const {
-  if (!store_.Stat(JobFile(state_url_, job_id, kPlan)) && !RestorePlan(job_id)) throw NoPlanError(state_url_);
+  if (!store_.Stat(JobFile(state_url_, job_id, kPlanName)) && !RestorePlan(job_id))
+    throw NoPlanError(state_url_);
 }
 
 bool Ledger::StoreIfFirst(Plan& plan) const {
@@ -350,7 +349,7 @@ std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
 
 void Ledger::CopyIfEnded(const Plan& plan) const {
   const auto ending = RunIdOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
-  if (!ending || !store_.Stat(JobFile(state_url_, plan.job_id(), kPlan))) return;
+  if (!ending || !store_.Stat(JobFile(state_url_, plan.job_id(), kPlanName))) return;
   EndedJob copy;
   copy.set_format_version(FormatVersionOf(copy));
   *copy.mutable_spec() = plan.spec();
@@ -417,7 +416,7 @@ History Ledger::ReadHistory() const {
 
 void Ledger::Expire(const std::string& job_id, std::span<const ObjectInfo> files) const {
   // The plan goes first, since alone it is a job that has not ended. The copy holds the id to the last.
-  for (const char* stem : {kPlan, kOpened, kOutcome, kEnding, kCopy}) {
+  for (const char* stem : {kPlanName, kOpened, kOutcome, kEnding, kCopy}) {
     for (const ObjectInfo& file : files) {
       if (file.url.starts_with(JobFile(state_url_, job_id, stem)) &&
           store_.Stat(file.url).value_or(ObjectInfo()).version == file.version)

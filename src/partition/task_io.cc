@@ -49,12 +49,17 @@ void RequireRoom(const Plan& plan, const Snapshot& table, const RowRange& range,
               "raise --memory, or spread the long values over the table");
 }
 
+bool HasLostItsPlan(Store& store, const Plan& plan) {
+  const auto stored = store.Get(JobFile(plan.state_url(), plan.job_id(), kPlanName));
+  return !stored || stored->find(RunIdOf(plan)) == std::string::npos;
+}
+
 // The records of a job without a cluster go with its table. A clean-up could then not tell later parts from
-// those of a table that is being restored.
+// those of a table that is being restored. The marker alone also goes when another process commits the job.
 void NoteLostMarker(Store& store, const Plan& plan) {
   const JobSpec& spec = plan.spec();
   if (spec.single_file() || spec.has_iceberg() || plan.state_url() != LocalStateUrl(spec) ||
-      store.Stat(JobMarkerUrl(plan)))
+      store.Stat(JobMarkerUrl(plan)) || !HasLostItsPlan(store, plan))
     return;
   store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker), "");
 }

@@ -28,6 +28,7 @@ std::string FindSideFolder(const JobSpec& spec);
 inline constexpr const char* kRunsFolder = "runs";
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
+inline constexpr const char* kPlanName = "plan.json";
 
 // Each generation of builds and each revision of the plan has its own two folders, since it cuts the work in
 // its own way.

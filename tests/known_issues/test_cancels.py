@@ -57,14 +57,13 @@ def test_a_job_that_began_its_upload_can_be_cancelled_once_its_output_is_deleted
     assert has_ended(status)
 
 
-@known_issue("only the plan tells which tables a job uses")
-def test_a_damaged_plan_without_a_copy_holds_up_no_command(
+@known_issue("only the plan tells the run to cancel, and the output that may have its rows")
+def test_a_job_whose_damaged_plan_has_no_copy_can_be_cancelled(
     nearjoin, start_cluster, small_tables, tmp_path, trigger
 ):
-    state, other = tmp_path / "state", tmp_path / "other"
+    state = tmp_path / "state"
     with setting_up():
         cluster = start_cluster(1, *SMALL, "--state", state)
-        nearjoin.run("join", *small_tables, "--out", other, "--cluster", cluster.file)
         submit(cluster, "join", *small_tables, "--out", tmp_path / "out", "--min-workers", 2, *NIGHT)
         cluster.down()
         plan = state / "jobs/night/plan.json"
@@ -72,6 +71,5 @@ def test_a_damaged_plan_without_a_copy_holds_up_no_command(
         if trigger:  # As an earlier release left it.
             (state / "queue/night").write_bytes(b"")
         cluster = start_cluster(1, *SMALL, "--state", state)
-        commands = ["clean", "--out", other], ["cancel", "night", "--cluster", cluster.file]
-        codes = [nearjoin.start(*command).wait(60) for command in commands]
-    assert codes == [0, 0]
+        code = nearjoin.start("cancel", "night", "--cluster", cluster.file).wait(60)
+    assert code == 0

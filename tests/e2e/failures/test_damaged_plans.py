@@ -1,6 +1,8 @@
 """The damaged plan of a queued job holds nothing up."""
 
+import defects
 import pytest
+from harness import wait_until
 from test_stranded_jobs import NIGHT, ending_of, submit
 
 
@@ -27,3 +29,51 @@ def test_clean_works_and_the_job_ends(nearjoin, start_cluster, small_tables, tmp
     else:
         cluster.add_worker()
     assert ending_of(cluster)["state"] == ending
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("ending", ["failed", "committed"])
+def test_a_job_whose_commit_has_begun_ends_as_its_output_shows(
+    nearjoin, start_cluster, small_tables, tmp_path, name, ending
+):
+    state, other, out = tmp_path / "state", tmp_path / "other", tmp_path / name
+    result = out if out.suffix else out / f"_delta_log/{0:020}.json"
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    nearjoin.run("join", *small_tables, "--out", other, "--cluster", cluster.file)
+    (leader,) = cluster.coordinators
+    last_write = f"*/{result.name}" if ending == "committed" else "*/night/outcome.json"
+    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, tmp_path))
+    submit(cluster, "join", *small_tables, "--out", out, "--min-workers", 2, *NIGHT)
+    cluster.add_worker()
+    wait_until((tmp_path / "paused").exists)
+    cluster.kill(leader)
+    plan = min(state.glob("jobs/night/opened/*.json"))
+    plan.write_bytes(plan.read_bytes()[:100])
+
+    nearjoin.run("clean", "--out", other)
+    cluster.restart(leader)
+    assert ending_of(cluster)["state"] == ending
+    assert result.exists() == (ending == "committed")
+    if result.exists():
+        nearjoin.run("verify", *small_tables, "--out", out)
+
+
+def test_clean_keeps_all_versions_for_a_plan_without_a_copy(nearjoin, start_cluster, small_tables, tmp_path):
+    state, other = tmp_path / "state", tmp_path / "other"
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    nearjoin.run("join", *small_tables, "--out", other)
+    (old,) = other.glob("data/*")
+    nearjoin.run("join", *small_tables, "--out", other, "--cluster", cluster.file)
+    submit(cluster, "join", *small_tables, "--out", tmp_path / "out", "--min-workers", 2, *NIGHT)
+    cluster.down()
+    plan = state / "jobs/night/plan.json"
+    sound = plan.read_bytes()
+    plan.write_bytes(sound[:100])
+    (state / "queue/night").write_bytes(b"")  # As an earlier release left it.
+
+    clean = ["clean", "--out", other, "--delete", "--retention", "0s"]
+    assert str(plan) in nearjoin.run(*clean).stderr
+    assert old.exists()
+    plan.write_bytes(sound)
+    nearjoin.run(*clean)
+    assert not old.exists()

@@ -72,3 +72,36 @@ def test_clean_frees_those_of_a_job_that_was_then_killed(nearjoin, endless_table
     assert all(part.exists() for part in parts)
     assert nearjoin.json("clean", "--out", out, "--delete", "--retention", "0s")["unfinished_jobs"] == []
     assert not any(part.exists() for part in parts)
+
+
+def test_a_killed_second_run_does_not_make_committed_parts_pass_for_such(nearjoin, small_tables, tmp_path):
+    rows, out = tmp_path / "rows.npy", tmp_path / "out"
+    np.save(rows, np.random.default_rng(0).random((20_000, 8), np.float32))
+    nearjoin.run("join", *small_tables, "--out", out)
+    join = ["join", "--queries", rows, "--base", rows, "--out", out, "--job-id", "night", "-k", 1]
+    join += ["--threads", 1, "--block-rows", 250, "--no-prune"]
+    second = nearjoin.start(*join, env=pausing_after(A_PART, tmp_path) | {"NEARJOIN_SIMD": "portable"})
+
+    def pauses():
+        return (
+            os.waitid(os.P_PID, second.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code == os.CLD_STOPPED
+        )
+
+    assert pauses()
+    nearjoin.run(*join)
+    committed = list(out.glob("data/night-*/*.pq"))
+    # More than it can have been writing at the commit, unless it learns of that first.
+    for _ in range(12):
+        (tmp_path / "paused").rmdir()
+        second.send_signal(signal.SIGCONT)
+        if not pauses():
+            break
+    second.kill()
+    second.wait()
+
+    # As in a restore that has yet to bring these.
+    shutil.rmtree(out / "_nearjoin")
+    (out / f"_delta_log/{1:020}.json").unlink()
+    nearjoin.run("clean", "--out", out, "--delete", "--retention", "0s")
+    assert committed
+    assert all(part.exists() for part in committed)
