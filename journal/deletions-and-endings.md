@@ -8,7 +8,7 @@ Any call may land late, so a deletion is safe only if its name is never needed a
 | A job's unused parts (`DeleteLeftovers`) | The names are its run's. Its marker goes first, and the log shows no version and no open attempt |
 | Lists of doomed files | They are named by content, and all their files are gone |
 | A `.parquet` output's parts and marker | The names are its run's, which has ended or has no open attempt. The file refers to none |
-| The note of an attempt | The store has turned that write down |
+| The note of an attempt | The store has [turned that write down](bugs/refused-upload-held-a-cancel.md) |
 | An Iceberg job's parts | Its stored offer lacks them, or it has a stored failure and still its marker |
 | A draft's marker | Its plan was never sent or was turned down, or another run has the id |
 | Progress, working files, waypoints | They can be made again |

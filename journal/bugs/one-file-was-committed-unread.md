@@ -13,5 +13,5 @@ S3 needs no change. Each piece goes with a CRC-32C that was taken in memory, and
 
 **Cost.** One more read of the file, and of a table that Python hands over. Not timed.
 
-**Remainder.** The page cache may answer that read, as it may for parts. An S3 server that ignores checksums proves nothing. A disk that damages every try holds up the job and its `cancel`,
-as one does whose syncs all fail.
+**Remainder.** The page cache may answer that read, as it may for parts. An S3 server that ignores checksums proves nothing. A disk that damages every try holds up the job until it is
+[cancelled](refused-upload-held-a-cancel.md).

@@ -30,6 +30,11 @@ bool IsOpen(const Attempt& attempt) {
   return attempt.version > attempt.log.version && attempt.version != attempt.log.stray_version;
 }
 
+bool IsRefusal(const Error& error) {
+  return error.kind() == ErrorKind::kInput || error.kind() == ErrorKind::kUsage ||
+         dynamic_cast<const RefusedUpload*>(&error) != nullptr;
+}
+
 }  // namespace
 
 std::string NoteOfAttempt(const std::string& url, const std::string& job_id, int64_t version) {
@@ -45,7 +50,7 @@ void MakeAttempt(Store& store, const std::string& note, int64_t now_us, const st
   } catch (const Error& error) {
     try {
       // Those that may land share one note, or a long outage would leave thousands.
-      if (error.kind() != ErrorKind::kInput && error.kind() != ErrorKind::kUsage) store.Put(note, "");
+      if (!IsRefusal(error)) store.Put(note, "");
       store.Delete(own_note);
     } catch (const Error& other) {
       spdlog::debug("the note {} stays: {}", own_note, other.what());

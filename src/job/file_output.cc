@@ -110,7 +110,7 @@ class FileOutput : public Output {
       SyncFile();
       return status;
     }
-    if (old.submitted_us > plan_.submitted_us() && old.submitted_us != plan_.turn_version()) {
+    if (Supersedes(old)) {
       status.set_state(JobStatus::SUPERSEDED);
       return status;
     }
@@ -169,10 +169,13 @@ class FileOutput : public Output {
 
   void Withdraw(int64_t /*now_us*/) const override {
     // A bare mount point says nothing of what others have written, or can still write.
-    if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
-      throw UnseenOutputError(plan_);
+    const bool has_lost_notes = KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty();
+    if (has_lost_notes && !store_.Stat(url_)) throw UnseenOutputError(plan_);
+    // The records still tell of an attempt, but not which version it replaces.
+    const bool has_unseen_attempt =
+        has_lost_notes && !Supersedes(ReadFooter()) && !ForbidAttempts(store_, plan_);
     const auto require_settled = [&] {
-      if (HasOpenAttempt())
+      if (has_unseen_attempt || HasOpenAttempt())
         throw Error(ErrorKind::kInput, std::format("the job's file may still reach {}", url_));
     };
     // The job keeps its marker, and so its chance, while the matter is open.
@@ -194,6 +197,10 @@ class FileOutput : public Output {
  private:
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunIdOf(plan_)); }
 
+  bool Supersedes(const Footer& footer) const {
+    return footer.submitted_us > plan_.submitted_us() && footer.submitted_us != plan_.turn_version();
+  }
+
   // A guess, by which a server that could not take the file is refused before the job's work.
   uint64_t ExpectedBytes() const {
     constexpr uint64_t kRowBytes = 10;
@@ -214,6 +221,9 @@ class FileOutput : public Output {
     try {
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
       AttemptOnRecord(store_, plan_, now_us, [&] { upload.Finish(); });
+    } catch (const RefusedUpload&) {
+      store_.Delete(note);
+      throw;
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kUnavailable) store_.Delete(note);
       throw;

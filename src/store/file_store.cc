@@ -294,8 +294,12 @@ class FileUpload final : public Upload {
   }
 
   void Finish() override {
-    Sync();
-    ReadBack();
+    try {
+      Sync();
+      ReadBack();
+    } catch (const Error& error) {
+      throw RefusedUpload(error.kind(), error.what(), error.hint());
+    }
     // One that another upload has removed must not remove that one's in turn.
     if (!StatusOf(temporary_) || HasLostItsMount()) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later

@@ -65,8 +65,11 @@ class MultipartUpload final : public Upload {
   }
 
   void Finish() override {
-    if (!FinishUnlessReplaced())
-      throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
+    if (FinishUnlessReplaced()) return;
+    if (is_refused_for_good_)
+      throw RefusedUpload(ErrorKind::kUnavailable,
+                          std::format("cannot write {}: it was deleted meanwhile", url_));
+    throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
   }
 
   bool FinishUnlessReplaced() {
@@ -117,7 +120,14 @@ class MultipartUpload final : public Upload {
 
   template <typename Attempt>
   bool Replace(const Attempt& attempt, std::optional<int> fatal = {}) {
-    auto outcome = RunWrite(session_, attempt, fatal);
+    int requests = 0;
+    const auto counted = [&] {
+      ++requests;
+      return attempt();
+    };
+    auto outcome = RunWrite(session_, counted, fatal);
+    // An earlier request may still land, if the old object is restored.
+    is_refused_for_good_ = requests == 1 && IsMissing(outcome);
     if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) return false;
     ResultOf(std::move(outcome), "write", url_);
     return true;
@@ -142,6 +152,7 @@ class MultipartUpload final : public Upload {
   std::string id_;
   std::string pending_;
   std::optional<PartSender> parts_;
+  bool is_refused_for_good_ = false;
 };
 
 }  // namespace

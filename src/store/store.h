@@ -52,6 +52,12 @@ class Upload {
   virtual void Finish() = 0;
 };
 
+// From Upload::Finish. Even as a passing fault, it tells that the upload has not replaced the object, and
+// never will.
+struct RefusedUpload : Error {
+  using Error::Error;
+};
+
 class Store {
  public:
   virtual ~Store() = default;

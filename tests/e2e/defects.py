@@ -153,9 +153,10 @@ def flaky_reads(pattern, mark):
     return _preloading("flaky_reads.cc", f"{mark}.so", f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"')
 
 
-def flipping_once(pattern, mark):
-    """An environment, in which the first such file to be synced gets a wrong bit. That makes `mark`."""
-    return _preloading("flip_at_sync.cc", f"{mark}.so", f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"')
+def flipping(pattern, mark, always=False):
+    """An environment, in which the first such file to be synced, or each, gets a wrong bit. Makes `mark`."""
+    settings = f'-DPATTERN="{pattern}"', f'-DMARK="{mark}"', f"-DALWAYS={always:d}"
+    return _preloading("flip_at_sync.cc", f"{mark}.so", *settings)
 
 
 def hanging_disk(folder, switch):

@@ -1,4 +1,5 @@
 // Preloaded, it flips a bit of the first file that is synced under a path that fits PATTERN, and makes MARK.
+// With ALWAYS, it damages each such file.
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
@@ -14,7 +15,7 @@ extern "C" int fsync(int fd) {
   char path[PATH_MAX] = {};
   snprintf(handle, sizeof handle, "/proc/self/fd/%d", fd);
   if (readlink(handle, path, sizeof path - 1) > 0 && fnmatch(PATTERN, path, FNM_PATHNAME) == 0 &&
-      mkdir(MARK, 0700) == 0) {
+      (mkdir(MARK, 0700) == 0 || ALWAYS)) {
     const int file = open(path, O_RDWR);
     char byte = 0;
     if (pread(file, &byte, 1, 100) != 1) abort();

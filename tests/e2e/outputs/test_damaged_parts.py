@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
-from defects import A_PART, flaky_reads, flipping_once, paused_after
+from defects import A_PART, flaky_reads, flipping, paused_after, restart_with
 from deltalake import DeltaTable
+from harness import wait_until
 
 
 def run_with_damage(nearjoin, command, out, pattern, place):
@@ -43,9 +44,23 @@ def test_the_one_file_that_the_parts_are_joined_into(nearjoin, small_tables, tmp
     out, mark = tmp_path / "out.parquet", tmp_path / "flipped"
     nearjoin.run("join", *small_tables, "--out", out)
     sound = pq.read_table(out)
-    nearjoin.run("join", *small_tables, "--out", out, env=flipping_once(f"{tmp_path}/*tmp*", mark))
+    nearjoin.run("join", *small_tables, "--out", out, env=flipping(f"{tmp_path}/*tmp*", mark))
     assert mark.exists()
     assert pq.read_table(out, page_checksum_verification=True).equals(sound)
+
+
+def test_a_job_can_be_cancelled_if_each_try_at_that_file_is_damaged(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    out, mark = tmp_path / "out.parquet", tmp_path / "flipped"
+    cluster = start_cluster(1)
+    restart_with(cluster, cluster.coordinators[0], env=flipping(f"{tmp_path}/*tmp*", mark, always=True))
+    nearjoin.run(
+        "join", *small_tables, "--out", out, "--job-id", "night", "--cluster", cluster.file, "--detach"
+    )
+    wait_until(mark.exists)
+    nearjoin.run("cancel", "night", "--cluster", cluster.file)
+    assert not out.exists()
 
 
 def test_a_failed_read_does_not_discard_that_file(nearjoin, small_tables, tmp_path):

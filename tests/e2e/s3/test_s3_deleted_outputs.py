@@ -1,0 +1,90 @@
+"""A `.parquet` output loses files while the upload that replaces it is on its way."""
+
+import threading
+
+import pytest
+from harness import wait_until
+from minio import Minio
+from s3_front import s3_front
+
+NIGHT = ["--job-id", "night"]
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def out(nearjoin, minio, small_tables):
+    url = f"{minio.new_bucket()}/out.parquet"
+    nearjoin.run("join", *small_tables, "-k", 1, "--out", url, env=minio.env)
+    return url
+
+
+def delete_beside(minio, out, prefix):
+    bucket = out.split("/")[2]
+    for each in minio.client.list_objects_v2(Bucket=bucket, Prefix=prefix)["Contents"]:
+        minio.client.delete_object(Bucket=bucket, Key=each["Key"])
+
+
+def is_last_upload(exchange):
+    return exchange.command == "PUT" and exchange.path.partition("?")[0].endswith("/out.parquet")
+
+
+def test_a_job_whose_upload_found_the_file_gone_can_be_cancelled(
+    nearjoin, minio, start_cluster, small_tables, out
+):
+    is_deleted = threading.Event()
+
+    def delete_first(exchange):
+        if not is_last_upload(exchange):
+            return exchange.pass_on()
+        delete_beside(minio, out, "")
+        is_deleted.set()
+        return exchange.refuse(404, "NoSuchKey")  # Amazon's answer to If-Match. MinIO would take the file.
+
+    with s3_front(minio, delete_first) as env:
+        cluster = ["--cluster", start_cluster(1, env=env).file]
+        nearjoin.run("join", *small_tables, "--out", out, *NIGHT, *cluster, "--detach", env=env)
+        wait_until(is_deleted.is_set)
+        nearjoin.run("cancel", "night", *cluster)
+        assert nearjoin.json("status", "night", *cluster)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("deleted", [".out", ""], ids=["side folder", "all"])
+def test_a_job_does_not_end_while_its_upload_may_land(
+    nearjoin, minio, start_cluster, small_tables, out, deleted
+):
+    is_held, may_land, withdrawals = threading.Event(), threading.Event(), []
+
+    def hold(exchange):
+        if is_last_upload(exchange):
+            is_held.set()
+            may_land.wait()
+        # Each begins with a look at the names in the job's own folder.
+        if is_held.is_set() and "delimiter=" in exchange.path and "night-" in exchange.path:
+            withdrawals.append(exchange.path)
+        exchange.pass_on()
+
+    def has_tried_to_withdraw():
+        has_tried = len(withdrawals) > 1
+        status = nearjoin.json("status", "night", "--cluster", cluster.file)
+        assert status["state"] in ("queued", "running")
+        return has_tried
+
+    with s3_front(minio, hold) as env:
+        try:
+            cluster = start_cluster(1, env=env)
+            job = [*NIGHT, "--cluster", cluster.file]
+            nearjoin.run("join", *small_tables, "-k", 2, "--out", out, *job, "--detach", env=env)
+            wait_until(is_held.is_set)
+            cluster.kill(cluster.coordinators[0])
+            delete_beside(minio, out, deleted)
+            cluster.restart(cluster.coordinators[0])
+            nearjoin.start("cancel", "night", "--cluster", cluster.file, "--patience", 200)
+            wait_until(has_tried_to_withdraw, 90)
+        finally:
+            may_land.set()
+        assert nearjoin.json("wait", *job)["result_rows"] == 100
