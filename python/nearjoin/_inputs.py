@@ -26,7 +26,7 @@ from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
 from nearjoin._spent import refusing_spent
-from nearjoin._storage import HandOverFolder
+from nearjoin._storage import HandOverFolder, store_error
 from nearjoin._streams import delta_location, is_instance, is_query, open_stream, select_from_delta
 from nearjoin._turns import turn_to_read
 
@@ -196,14 +196,17 @@ def _is_self_join(arguments: Mapping[str, Any]) -> bool:
 def _reading(name: str) -> Iterator[None]:
     try:
         yield
-    except (*CONVERSION_ERRORS, *_polars_errors()) as error:
+    except (*CONVERSION_ERRORS, *_query_errors()) as error:
         if isinstance(error, Error | _NotATableError):
             raise
         raise InputError(f"{name} cannot be read: {'; '.join(map(str, error.args))}") from error
+    except OSError as error:
+        raise store_error(f"hand over {name}", error) from error
 
 
-def _polars_errors() -> list[type[Exception]]:
-    return [sys.modules["polars"].exceptions.PolarsError] if "polars" in sys.modules else []
+def _query_errors() -> list[type[Exception]]:
+    bases = {"polars.exceptions": "PolarsError", "duckdb": "Error", "deltalake.exceptions": "DeltaError"}
+    return [getattr(sys.modules[module], base) for module, base in bases.items() if module in sys.modules]
 
 
 class _NotATableError(TypeError):

@@ -1,5 +1,6 @@
 """Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
 
+import errno
 import hashlib
 import io
 import json
@@ -22,7 +23,7 @@ import pyarrow as pa
 from pyarrow import fs
 
 import nearjoin_engine
-from nearjoin._errors import Error, InputError, UnavailableError
+from nearjoin._errors import Error, InputError, UnavailableError, UsageError
 from nearjoin._lifetime import if_python_ends
 from nearjoin._options import Location
 from nearjoin._process import LOGGER, Report, run
@@ -35,6 +36,7 @@ PASSING_FAULT = re.compile(
     r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|INTERNAL_FAILURE|REQUEST_TIMEOUT"
     r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
 )
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 HAND_OVER_SUFFIX = ".nearjoin-hand-over"  # No late write of a node makes such a folder anew.
 REMOVE = ("rm", "-rf", "--")
 
@@ -75,7 +77,7 @@ def s3_settings(bucket: str = "") -> dict[str, str | None]:
 
 def store_error(action: str, error: OSError, job_id: str | None = None) -> Error:
     """Arrow gives one type to all that can go wrong in a store."""
-    kind = UnavailableError if PASSING_FAULT.search(str(error)) else InputError
+    kind = UnavailableError if error.errno in NO_ROOM or PASSING_FAULT.search(str(error)) else InputError
     return kind(f"Python cannot {action}: {error}", job_id=job_id)
 
 
@@ -176,7 +178,11 @@ def _reported_in(folder: str) -> list[str]:
 @contextmanager
 def private_folder(prefix: str, parent: str | None, guard: Sequence[str], suffix: str = "") -> Iterator[str]:
     """If Python ends, the command `guard` gets the folder as its last argument."""
-    folder = os.path.abspath(tempfile.mkdtemp(suffix, prefix, parent))
+    try:
+        folder = os.path.abspath(tempfile.mkdtemp(suffix, prefix, parent))
+    except OSError as error:
+        kind = UnavailableError if error.errno in NO_ROOM else UsageError
+        raise kind(f"{parent or 'TMPDIR'} is not a folder that can be written: {error.strerror}") from error
     with if_python_ends(*guard, folder), _removed_after(folder, lambda: _remove(os.path.realpath(folder))):
         yield folder
 

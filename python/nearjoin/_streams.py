@@ -139,8 +139,6 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     except pa.ArrowInvalid:  # It is one column, and no table.
         vectors = pa.table({"vector": pa.chunked_array(table)})
         return _in_pieces(vectors.schema, vectors.to_batches())
-    except OSError as error:
-        raise ValueError(*error.args) from error
     except AssertionError:
         if not is_spark(table):
             raise
@@ -330,13 +328,10 @@ def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Ta
         if (held := DUCKDB_WIDE_INTEGER.sub("DECIMAL(38, 0)", kind)) != kind:
             column = '"' + name.replace('"', '""') + '"'
             casts.append(f"CAST({column} AS {held}) AS {column}")
-    try:
-        # A relation of its own, since the caller's would go on after any rows that it has fetched.
-        relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
-        may_be_cut = int(sys.modules["duckdb"].__version__.partition(".")[0]) < DUCKDB_WITH_WHOLE_STREAMS
-        yield from _run_to_marked_end(relation) if may_be_cut else _run_relation(relation)
-    except (OSError, sys.modules["duckdb"].ConversionException) as error:  # Arrow's stream gives the first.
-        raise ValueError(*error.args) from error
+    # A relation of its own, since the caller's would go on after any rows that it has fetched.
+    relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
+    may_be_cut = int(sys.modules["duckdb"].__version__.partition(".")[0]) < DUCKDB_WITH_WHOLE_STREAMS
+    yield from _run_to_marked_end(relation) if may_be_cut else _run_relation(relation)
 
 
 def _run_relation(relation: Any) -> Iterator[pa.Table]:

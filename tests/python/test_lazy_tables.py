@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 
+import duckdb
 import lance
 import numpy as np
 import polars as pl
@@ -144,6 +145,29 @@ def test_a_union_of_datasets_keeps_its_filter_and_all_columns(tmp_path):
     assert_nearest(nearjoin.join(QUERIES, union))
     some = union.filter(pc.field("shop") == 1).filter(pc.field("id") > 50)
     assert_nearest(nearjoin.join(QUERIES, some), allowed=(IDS % 3 == 1) & (IDS > 50) & (IDS // 300 != 1))
+
+
+STORED_TABLES = {
+    "arrow": lambda folder: ds.dataset(folder / "rows.parquet"),
+    "polars": lambda folder: pl.scan_parquet(folder / "rows.parquet"),
+    "duckdb": lambda folder: duckdb.connect().read_parquet(str(folder / "rows.parquet")),
+    "lance": lambda folder: lance.write_dataset(ROWS, folder / "rows.lance"),
+}
+
+
+@pytest.mark.parametrize("library", STORED_TABLES)
+def test_a_table_whose_files_are_gone_is_bad_input(tmp_path, library):
+    pq.write_table(ROWS, tmp_path / "rows.parquet")
+    base = STORED_TABLES[library](tmp_path)
+    shutil.rmtree(tmp_path)
+    with pytest.raises(nearjoin.InputError, match=r"(?s)base.*rows\."):
+        nearjoin.join(QUERIES, base)
+
+
+def test_a_relation_whose_query_fails_is_bad_input():
+    base = duckdb.connect().sql("SELECT error('no prices')::INT AS id, [1.0, 0.0] AS vector")
+    with pytest.raises(nearjoin.InputError, match="no prices"):
+        nearjoin.join([[1.0, 0.0]], base)
 
 
 def test_only_join_takes_tables_in_memory(tmp_path):

@@ -2,9 +2,12 @@
 
 import errno
 import json
+import subprocess
+import sys
 import tempfile
 from unittest.mock import Mock
 
+import defects
 import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
@@ -36,6 +39,29 @@ def test_handing_over_in_memory_leaves_the_job_its_default_scratch():
         assert_nearest(nearjoin.join(QUERIES, BASE, force_scratch=True, scratch=in_memory))
         with pytest.raises(nearjoin.UsageError, match="is in memory"):
             nearjoin.join(QUERIES, BASE, scratch=in_memory, scratch_size="1G", memory="1G")
+
+
+def test_a_missing_one_is_refused(tmp_path):
+    with pytest.raises(nearjoin.UsageError, match="not a folder that can be written"):
+        nearjoin.join(QUERIES, BASE, scratch=tmp_path / "missing")
+
+
+ON_A_FULL_DISK = """
+import sys, numpy, pytest
+folder, *sys.path[:0] = sys.argv[1:]
+import defects, nearjoin
+
+rows = numpy.ones((1000, 64))
+with defects.full_disk(folder), pytest.raises(nearjoin.UnavailableError, match="No space left"):
+    nearjoin.join(rows, rows, scratch=folder)
+"""
+
+
+@pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can make a small disk")
+def test_a_full_one_may_be_tried_again(tmp_path):
+    subprocess.run(
+        ["unshare", "--mount", sys.executable, "-c", ON_A_FULL_DISK, tmp_path, *sys.path], check=True
+    )
 
 
 def test_an_index_takes_it(tmp_path):
