@@ -140,6 +140,12 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
       if (!others.empty()) tally = co_await Poll(question, "", kStandbySilenceSeconds, others);
       // Workers that were lost meanwhile cannot settle a tie, and their loss must only delay the job.
       if (had_workers && roster_.alive() == 0) tally.same += tally.other;
+      // Those that were lost just before get as long to come back, if nobody else could tell.
+      if (*asker && !had_workers && tally.answered.empty() && roster_.lately_alive() > 0) {
+        question.clear_of_job();
+        tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
+        workers_answered = !tally.answered.empty();
+      }
     }
   }
   if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;

@@ -49,7 +49,8 @@ class SecondOpinions {
   const std::optional<Error>& state_fault() const { return state_fault_; }
 
   // The draft is given up if `asker` has ended meanwhile, or if the workers are asked and most do not see it.
-  // With no worker up, the standbys are asked instead, or by a standby the `leader`.
+  // With no worker up, the standbys are asked instead, or by a standby the `leader`. If none answers,
+  // workers that were lately lost are awaited for a while.
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker,
                                          std::optional<Address> leader = {});
   Future<bool> GiveUp(const Plan& draft);

@@ -187,6 +187,40 @@ TEST_P(WorkersLostInAdmissionTest, TheOtherCoordinatorAcceptsTheJob) {
 
 INSTANTIATE_TEST_SUITE_P(Lacking, WorkersLostInAdmissionTest, testing::Values("first", "second"));
 
+// All nodes but the leader have just been killed.
+class OthersRestartTest : public WaitingJobsTest, public testing::WithParamInterface<double> {
+ protected:
+  OthersRestartTest() {
+    world.Start("second");
+    world.timeline.RunFor(15);
+    world.Crash("second");
+    for (const Address& worker : workers) world.Crash(worker);
+    world.timeline.RunFor(5);
+    Prepare(job, "/out", "/in-job");
+    request = SubmitOf(job, 0, 1);
+    request.mutable_submit()->set_has_standbys(true);
+  }
+
+  Request request;
+};
+
+TEST_P(OthersRestartTest, ALeaderWithoutTheOutputAcceptsNoJobMeanwhile) {
+  leader.unmounted = "/out";
+  Ask("first", request, GetParam());
+  world.Start("second");
+  for (const Address& worker : workers) world.Start(worker);
+  for (int tries = 0; tries < 20; ++tries) Ask(Lease().address(), request);
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondsAway, OthersRestartTest, testing::Values(1.0, 6.0));
+
+TEST_F(OthersRestartTest, ASoundLeaderAcceptsTheJobThoughNobodyReturns) {
+  EXPECT_TRUE(Ask("first", request, 10).has_job());
+  world.Start("w0");
+  EXPECT_TRUE(CommitsWithin(30));
+}
+
 TEST_F(WaitingJobsTest, KnownIssueALoneLeaderAcceptsAJobOnItsOwnDiskBeforeWorkersAreUp) {
   for (const Address& worker : workers) world.Crash(worker);
   world.timeline.RunFor(5);
