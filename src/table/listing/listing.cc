@@ -13,6 +13,7 @@
 
 #include "base/letter_case.h"
 #include "base/listing_room.h"
+#include "delta/layout.h"
 #include "delta/log.h"
 #include "store/hidden_names.h"
 #include "store/url.h"
@@ -292,7 +293,10 @@ std::string RequireUtf8(const std::string& name, const std::string& url) {
 }
 
 bool FindsAnythingAt(Store& store, const std::string& url) {
-  return store.Stat(url) || !store.ListNames(GlobRoot(url).value_or(url)).empty();
+  const auto counts = [](const std::string& name) {
+    return name != delta::kCompanionRoot && name != delta::kNoticeName;
+  };
+  return store.Stat(url) || std::ranges::any_of(store.ListNames(GlobRoot(url).value_or(url)), counts);
 }
 
 std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& table_url,

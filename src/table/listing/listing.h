@@ -73,7 +73,7 @@ DataFile Describe(const ListedFile& listed);
 std::string RequireUtf8(const std::string& name, const std::string& url);
 
 // Whether that is a file or a folder with anything in it. For a glob, it looks at the folder above the
-// wildcards.
+// wildcards. What an admission writes does not count, since it may lie on a bare mount point.
 bool FindsAnythingAt(Store& store, const std::string& url);
 
 // The folders of a table on a file system that are not among the `known` ones, which lead to its files.

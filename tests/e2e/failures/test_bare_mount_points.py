@@ -57,3 +57,34 @@ def test_a_job_does_not_end_on_a_bare_state_folder(nearjoin, start_cluster, smal
     assert join.returncode == UNAVAILABLE, said
     assert "no worker has found the coordinator's records" in said
     assert not any(Path(own_disk).glob("jobs/*/ending.json"))
+
+
+def test_what_a_draft_left_on_the_leaders_own_disk_does_not_pass_for_an_input(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    index = tmp_path / "share/index"
+    build = ["index", "--base", small_tables[-1], "--out", index]
+    nearjoin.run(*build)
+    cluster = start_cluster(1, "--threads", 1, "--standbys", 1)
+    leader, standby = cluster.coordinators
+    cluster.kill(standby)
+    defects.unmount(cluster, leader, index.parent)
+    client = ["--cluster", cluster.file, "--patience", 200]
+
+    def start_until_turned_away(job_id, *words):
+        def is_turned_away_for_the_index():
+            jobs = nearjoin.json("status", *client)["jobs"]
+            return any(job["job_id"] == job_id and str(index) in str(job["failure"]) for job in jobs)
+
+        process = nearjoin.start(*words, "--job-id", job_id, *client)
+        wait_until(is_turned_away_for_the_index)
+        return process
+
+    refresh = start_until_turned_away("refresh", *build)
+    options = ["-k", 1, "--approx", "--index", index, "--out", tmp_path / "out"]
+    join = start_until_turned_away("night", "join", *small_tables, *options)
+    cluster.restart(standby)
+    for process in (refresh, join):
+        said = process.communicate(timeout=200)[1]
+        assert process.returncode == 0, said
+    assert len(read_rows(tmp_path / "out")) == 50
