@@ -18,3 +18,14 @@ A leader without the inputs had lost its only worker, and refused a sound job. A
 The judge excuses that refusal but not the failure, and stays so.
 The client is now told to try again, unless all workers lack the inputs too. So if they really were deleted after a first try, and no worker is up, it exits with 4.
 The test is `ALeaderWithoutInputsStoresAFailureOnlyIfTheWorkersLackThemToo`.
+
+## Seed 97715 of 9a086d56
+
+Here the judge was wrong. A plan's write met a read-only state folder just before that fault ended, and the client heard the refusal 1.2 s after the end.
+In between, the leader looked for a rival's plan, deleted its draft, proved its lead and stored the history, one call after another. The judge allowed 1 s, which nothing promises.
+
+It now goes by the cause (`tests/sim/refused_writes.h`). Each write of a job's records that was turned down excuses one refusal of that job, by that coordinator, with that error.
+Before, any refusal with the words "Read-only file system" passed, in a storm for a further 60 s. The seeds no longer bound the delay.
+`TheRefusalComesAtOnceAndLeavesTheIdFree` holds it to 1 s on a store of a fixed speed, and the other cases of `OneRefusedWriteTest` check the judge.
+
+Telling the client to try again once the history is stored was weighed, and not built. Where only `jobs/` takes no writes, a prompt refusal would become a wait and exit code 4.

@@ -270,7 +270,7 @@ void Auditor::Hear(const Address& from, const std::string& job_id, const Respons
   Record& job = jobs_.at(job_id);
   if (response.has_failure()) {
     job.refused = true;
-    const auto holds = [&](const auto& excuse) { return excuse(from, response.failure()); };
+    const auto holds = [&](const auto& excuse) { return excuse(from, job_id, response.failure()); };
     const bool is_misfit =
         allows_misfits_ && response.failure().message().starts_with("the job does not fit");
     if (was_accepted ||

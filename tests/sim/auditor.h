@@ -37,9 +37,8 @@ class Auditor {
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }
   // A job that is not yet accepted may be refused by a coordinator for which `excuse` holds at that time.
-  void AllowRefusals(std::function<bool(const Address&, const Failure&)> excuse) {
-    refusal_excuses_.push_back(std::move(excuse));
-  }
+  using RefusalExcuse = std::function<bool(const Address&, const std::string& job_id, const Failure&)>;
+  void AllowRefusals(RefusalExcuse excuse) { refusal_excuses_.push_back(std::move(excuse)); }
   // A job may fail for that cause if the excuse `holds` for one of its plans, as that is stored.
   struct FailureExcuse {
     std::function<bool(const Plan&, bool is_revision)> holds;
@@ -111,7 +110,7 @@ class Auditor {
   World& world_;
   std::map<std::string, Record> jobs_;
   std::map<std::string, Output> outputs_;
-  std::vector<std::function<bool(const Address&, const Failure&)>> refusal_excuses_;
+  std::vector<RefusalExcuse> refusal_excuses_;
   std::vector<FailureExcuse> failure_excuses_;
   int worker_crashes_ = 0;
   bool allows_misfits_ = false;

@@ -127,12 +127,7 @@ void Mishaps::MakeStateReadOnly() {
     world_.timeline.Trace("the state takes writes again");
     world_.read_only.clear();
   });
-  // A new job cannot be stored meanwhile. In a storm, the news of that may be long on its way.
-  auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/,
-                                                                                 const Failure& failure) {
-    return failure.message().find("Read-only file system") != std::string::npos &&
-           start <= world_.timeline.now() && world_.timeline.now() <= until;
-  });
+  auditor_.AllowRefusals(std::bind_front(&RefusedWrites::Excuse, &refused_writes_.emplace(world_)));
 }
 
 void Mishaps::TakeFromCoordinator(Hazard hazard) {

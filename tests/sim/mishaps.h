@@ -5,6 +5,7 @@
 
 #include "sim/auditor.h"
 #include "sim/cast.h"
+#include "sim/refused_writes.h"
 
 namespace nearjoin::sim {
 
@@ -46,6 +47,7 @@ class Mishaps {
   Auditor& auditor_;
   const Cast& cast_;
   Timing timing_;
+  std::optional<RefusedWrites> refused_writes_;
 };
 
 }  // namespace nearjoin::sim

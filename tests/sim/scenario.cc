@@ -173,15 +173,16 @@ class Scenario {
   // In these cases a bad node looks just like a job that is at fault, so the job may be refused or fail.
   void ExcuseWhatNoNodeCanKnow() {
     // To a coordinator without the inputs, the job names tables that do not exist, unless a standby is there.
-    auditor_.AllowRefusals([this](const Address& from, const Failure& failure) {
-      const bool has_standby =
-          is_calm_ && std::ranges::any_of(cast_.Sound(cast_.coordinators), [this](const Address& node) {
-            return world_.at(node).process != nullptr &&
-                   world_.timeline.now() - world_.at(node).started_at > kStandbyReadySeconds;
-          });
-      return !has_standby && world_.at(from).defects.unmounted == kInputsUrl &&
-             failure.message().find(kInputsUrl) != std::string::npos;
-    });
+    auditor_.AllowRefusals(
+        [this](const Address& from, const std::string& /*job_id*/, const Failure& failure) {
+          const bool has_standby =
+              is_calm_ && std::ranges::any_of(cast_.Sound(cast_.coordinators), [this](const Address& node) {
+                return world_.at(node).process != nullptr &&
+                       world_.timeline.now() - world_.at(node).started_at > kStandbyReadySeconds;
+              });
+          return !has_standby && world_.at(from).defects.unmounted == kInputsUrl &&
+                 failure.message().find(kInputsUrl) != std::string::npos;
+        });
     if (is_calm_) return;
     // One without the output begins the job on its own disk, if a storm keeps every worker from telling it.
     const auto lacks_output = [this](const Plan& plan, bool is_revision) {

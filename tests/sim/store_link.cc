@@ -80,7 +80,9 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   if (is_in(defects.down) && !(defects.caches_attributes && verb == "STAT")) throw NoAnswer(verb, url);
   if (is_in(defects.unmounted)) return *machine_.own_disk;
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
-    throw Error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
+    const Error error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
+    world_.on_read_only(machine_, url, error);
+    throw Error(error);
   }
   return world_.store;
 }

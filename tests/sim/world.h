@@ -185,6 +185,8 @@ class World {
   std::function<void(const Machine& to, const Message&)> on_delivery = [](auto&&...) {};
   // Called when a machine meets one of its defects.
   std::function<void(const Machine&)> on_defect = [](auto&&...) {};
+  // Called when a read-only folder turns a write down.
+  std::function<void(const Machine&, const std::string& url, const Error&)> on_read_only = [](auto&&...) {};
   // Called just before and just after each write takes effect, for faults aimed at those moments.
   std::function<void(const Address&, const std::string& url)> around_write = [](auto&&...) {};
 

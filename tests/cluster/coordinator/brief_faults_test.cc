@@ -2,6 +2,7 @@
 #include "cluster/coordinator/small_cluster.h"
 #include "cluster/timeouts.h"
 #include "job/admission.h"
+#include "sim/refused_writes.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -46,6 +47,48 @@ TEST_F(BriefFaultsTest, ARefusalDoesNotWaitForAHistoryThatCannotBeWritten) {
     EXPECT_THAT(Ask("first", request, kWaitingAnswerSeconds).failure().message(),
                 testing::HasSubstr("Read-only"));
   }
+}
+
+// The state folder is read-only for just the first write of the job's plan.
+struct OneRefusedWriteTest : BriefFaultsTest {
+  OneRefusedWriteTest() {
+    Prepare(job, "/out", "/in/rows");
+    request.mutable_submit()->set_job_id(job.id);
+    *request.mutable_submit()->mutable_spec() = job.spec;
+    world.read_only = JobFile(kStateUrl, job.id, "plan.json");
+    world.on_read_only = [this, note = world.on_read_only](const auto&... write) {
+      note(write...);
+      world.read_only.clear();
+    };
+  }
+  ~OneRefusedWriteTest() override { world.CrashAll(); }
+
+  RefusedWrites writes{world};
+  Request request;
+};
+
+TEST_F(OneRefusedWriteTest, TheRefusalComesAtOnceAndLeavesTheIdFree) {
+  EXPECT_TRUE(writes.Excuse("first", job.id, Ask("first", request, kWaitingAnswerSeconds).failure()));
+  Submit();
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+TEST_F(OneRefusedWriteTest, ARefusalIsSoundThoughASlowStoreDelaysIt) {
+  world.weather.store_seconds = 0.1;
+  EXPECT_TRUE(writes.Excuse("first", job.id, Ask("first", request, 30).failure()));
+  EXPECT_THAT(world.store.List("/out/_data"), testing::IsEmpty());
+}
+
+TEST_F(OneRefusedWriteTest, TheJudgeExcusesNoOtherRefusal) {
+  const Failure refusal = Ask("first", request).failure();
+  ASSERT_TRUE(writes.Excuse("first", job.id, refusal));
+  EXPECT_FALSE(writes.Excuse("second", job.id, refusal));
+  EXPECT_FALSE(writes.Excuse("first", later.id, refusal));
+  Failure other;
+  other.set_message("cannot PUT /state/jobs/job/ending.json: Read-only file system");
+  EXPECT_FALSE(writes.Excuse("first", job.id, other));
+  writes.NoteTold("first", refusal, world.timeline.now());
+  EXPECT_FALSE(writes.Excuse("first", job.id, refusal));
 }
 
 TEST_F(BriefFaultsTest, ALeaderWithoutInputsStoresAFailureOnlyIfTheWorkersLackThemToo) {
