@@ -6,7 +6,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - A share that is away for just the two looks around a withdrawal may have a published job end as failed.
 - Of four identical local commands under kills, two with one `--job-id` were superseded, and some left files beside a `.parquet` output.
-- If the worker with a job's one long task is killed 16 times in a row, about one run in ten counts that task as the killer.
 
 **Memory**
 

@@ -227,6 +227,37 @@ TEST_F(DeathsTest, ATaskThatKillsItsWorkersFailsItsJob) {
   EXPECT_TRUE(DeathsToFail(1, [&] { return WhoHas({kReading, 0}).at(0); }));
 }
 
+// The run's id decides in which order workers are offered a task.
+class LineupDeathsTest : public DeathsTest, public testing::WithParamInterface<int> {
+ protected:
+  void NameRun(int number) {
+    plan.set_run_id(std::format("run{}", number));
+    for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_run_id(plan.run_id());
+  }
+
+  std::optional<int> DeathsOnTheTaskToFail() {
+    return DeathsToFail(1, [&] { return WhoHas({kReading, 0}).at(0); });
+  }
+};
+
+TEST_P(LineupDeathsTest, KillsThatDoNotFollowTheOnlyTaskFailNoJob) {
+  NameRun(GetParam());
+  EXPECT_EQ(DeathsToFail(1, [&] { return Oldest(); }), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Runs, LineupDeathsTest, testing::Range(0, 4));
+
+// Expected to fail: see the README. A fix gives these two runs the same verdict.
+TEST_F(LineupDeathsTest, KnownIssueInOneRunSixteenDeathsOnATaskFailItsJob) {
+  NameRun(31);
+  EXPECT_THAT(DeathsOnTheTaskToFail(), testing::Optional(testing::Le(16)));
+}
+
+TEST_F(LineupDeathsTest, KnownIssueInAnotherRunHundredsDoNot) {
+  NameRun(1);
+  EXPECT_EQ(DeathsOnTheTaskToFail(), std::nullopt);
+}
+
 TEST_F(DeathsTest, AJobWhoseEveryTaskKillsFails) {
   const auto oldest_with_a_task = [&] {
     return std::ranges::find_if(says,
