@@ -34,7 +34,8 @@ std::string HintFor(const S3Error& error) {
   if (IsCertificateFault(error)) return "set AWS_CA_BUNDLE to the certificate of the server's authority";
   if (IsExpiredToken(error)) return "renew the AWS credentials";
   if (error.GetErrorType() == Aws::S3::S3Errors::MISSING_AUTHENTICATION_TOKEN)
-    return "check the source of the AWS credentials, such as the profile's credential_process";
+    return "check the source of the AWS credentials, such as AWS_PROFILE and that profile's keys or "
+           "credential_process";
   if (IsSlowDown(error)) return "the store is overloaded: try again later";
   if (IsPassing(error))
     return "check that the store is up and that AWS_ENDPOINT_URL is right, then try again";

@@ -21,6 +21,14 @@ bool Is(const Aws::Auth::AWSCredentialsProvider& source) {
   return dynamic_cast<const Source*>(&source) != nullptr;
 }
 
+// A profile that has a key, or that cannot be found, leaves the choice to no later source.
+bool IsMeantToGiveKeys(const std::string& profile) {
+  if (!Aws::Config::HasCachedConfigProfile(profile) && !Aws::Config::HasCachedCredentialsProfile(profile))
+    return profile != "default";
+  return !Aws::Config::GetCachedCredentialsProfile(profile).GetValue("aws_access_key_id").empty() ||
+         !Aws::Config::GetCachedConfigValue(profile, "aws_access_key_id").empty();
+}
+
 bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const std::string& profile) {
   const auto variable = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
   const auto setting = [&](const char* name) {
@@ -83,6 +91,8 @@ S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
     sources_.insert(
         sources_.end() - (HasRole(config.profileName) ? 0 : 1),
         std::make_shared<Aws::Auth::SimpleAWSCredentialsProvider>(KeysInUpperCase(config.profileName)));
+    names_a_source_ = IsMeantToGiveKeys(Aws::Auth::GetConfigProfileName());
+    if (names_a_source_) break;
   }
 }
 

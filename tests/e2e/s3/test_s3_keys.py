@@ -96,6 +96,25 @@ def test_a_source_that_stays_away_is_named(nearjoin, minio, bucket, tmp_path):
     assert "the source of the AWS credentials gave none" in refusal
 
 
+@pytest.mark.parametrize(
+    ("profile", "heading", "line"),
+    [("nigth", "night", "{} = a"), ("a b", "a b", "{} = a"), ("p", "p", "  {} = a"), ("p", "p", "{}: a")],
+    ids=["mistyped", "a space", "indented", "colons"],
+)
+def test_nothing_stands_in_for_a_named_profile(
+    nearjoin, minio, bucket, tmp_path, another_identity, profile, heading, line
+):
+    keys = map(line.format, ["aws_access_key_id", "aws_secret_access_key"])
+    (file := tmp_path / "credentials").write_text("\n".join([f"[{heading}]", *keys, ""]))
+    env = (
+        without_keys(minio)
+        | another_identity
+        | {"AWS_PROFILE": profile, "AWS_SHARED_CREDENTIALS_FILE": str(file)}
+    )
+    refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
+    assert "AWS_PROFILE" in refusal
+
+
 def test_with_no_source_only_a_public_bucket_is_read(nearjoin, minio, bucket, join):
     assert "AccessDenied" in nearjoin.run(*join, env=without_keys(minio), code=INPUT).stderr
     anyone_reads = {

@@ -1,0 +1,15 @@
+# Requests were anonymous although a profile was named
+
+**Found by** an independent test of S3 settings.
+
+**How it showed.** `AWS_PROFILE` was mistyped or had a space, or its keys were indented or written with colons. Requests were then anonymous, or signed by a later source.
+
+**Cause.** A profile counted as a named source only if it had a process or a role.
+
+**Fix.** It also counts if it has a key, or if it is not `default` and cannot be found. Without keys from it nothing is sent, and the hint names `AWS_PROFILE`.
+
+**Test.** `test_nothing_stands_in_for_a_named_profile`.
+
+**Cost.** A machine with a role and such a profile no longer falls back on its role.
+
+**Left.** The SDK finds no `default` profile in a file with colons, and nothing names one, so that still counts as no source.
