@@ -72,13 +72,29 @@ def have_same_start(one: Copy | Locations, other: Copy | Locations, may_be_binar
 
 def _paths(table: Locations) -> list[str]:
     places = [table] if isinstance(table, str | os.PathLike) else table
-    return [path if "://" in path else os.path.realpath(path) for path in map(plain_url, places)]
+    return [path if "://" in path else _real_path(path) for path in map(plain_url, places)]
+
+
+def _real_path(path: str) -> str:
+    real = os.path.realpath(path)
+    matches_folders = (
+        path.endswith("/") and set("*?") & set(os.path.basename(real)) and not os.path.isdir(real)
+    )
+    return f"{real}/*" if matches_folders else real
+
+
+def _matches(path: str) -> list[str]:
+    """As in the program, the name of a folder is no pattern."""
+    root = path
+    while not os.path.isdir(root):
+        root = os.path.dirname(root)
+    return glob.glob(glob.escape(root) + path.removeprefix(root), recursive=True)
 
 
 def _files(path: str) -> list[str]:
     """The files of a plain table, in the order in which the program numbers their rows."""
     files = []
-    for url in [path] if "://" in path or os.path.exists(path) else glob.glob(path, recursive=True):
+    for url in [path] if "://" in path or os.path.exists(path) else _matches(path):
         filesystem, inner = open_url(url)
         if filesystem.get_file_info(inner).is_file:
             files.append(url)

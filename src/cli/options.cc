@@ -11,6 +11,8 @@
 #include <ranges>
 #include <sstream>
 
+#include "store/url.h"
+
 namespace nearjoin {
 namespace {
 
@@ -71,6 +73,17 @@ CLI::Validator RecordedUrl() {
             path = NormalizeUrl(path);
             return arrow::util::ValidateUTF8(path) ? ""
                                                    : std::format("the full path '{}' is not UTF-8", path);
+          },
+          ""};
+}
+
+CLI::Validator InputUrl() {
+  return {[](std::string& path) {
+            const bool wants_folders = path.ends_with('/');
+            std::string problem = RecordedUrl()(path);
+            const bool ends_in_pattern = path.find_first_of("*?", path.rfind('/')) != std::string::npos;
+            if (wants_folders && ends_in_pattern && !IsFolder(path)) path += "/*";
+            return problem;
           },
           ""};
 }

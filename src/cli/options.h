@@ -40,6 +40,8 @@ Subcommand<Settings> AddCommand(CLI::App& parent, const std::string& name, const
 CLI::Validator Url();
 // The same for a path that goes into records and messages, which hold only UTF-8.
 CLI::Validator RecordedUrl();
+// The same for an input. A glob that ends in a slash matches only folders.
+CLI::Validator InputUrl();
 // A filter, or @ and the file that holds it, since the system bounds one argument at 128 KiB.
 CLI::Validator Condition();
 // Numbers with a unit, as cli/text.h reads them.

@@ -59,7 +59,7 @@ class Group {
     Option<Names>(name, "PATH", help, [&table](const Names& urls) {
       table.set_url(urls.front());
       table.mutable_more_urls()->Assign(urls.begin() + 1, urls.end());
-    })->transform(RecordedUrl());
+    })->transform(InputUrl());
   }
 
   void Columns(const std::string& name, const std::string& help,
@@ -232,7 +232,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   matching
       .Text("--exclude", "TABLE", "Skip the pairs that this table has as query_id and base_id",
             *spec.mutable_exclude())
-      ->transform(RecordedUrl());
+      ->transform(InputUrl());
   AddScanOptions(command, "exclude", [&spec] { return spec.mutable_exclude_scan(); });
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });

@@ -1,7 +1,6 @@
 #include "table/listing/listing.h"
 
 #include <arrow/util/utf8.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <format>
@@ -24,6 +23,7 @@
 #include "table/listing/saved_datasets.h"
 #include "table/listing/streaming_sinks.h"
 #include "table/listing/table_format.h"
+#include "table/listing/wildcards.h"
 #include "table/snapshot.h"
 
 namespace nearjoin::table {
@@ -39,7 +39,7 @@ bool Matches(std::span<const std::string_view> pattern, std::span<const std::str
     if (name == path.size()) return or_leads_on;
     if (pattern[part] == "**") {
       after_stars = {++part, name};
-    } else if (fnmatch(std::string(pattern[part]).c_str(), std::string(path[name]).c_str(), 0) == 0) {
+    } else if (MatchesName(pattern[part], path[name])) {
       ++part;
       ++name;
     } else if (after_stars) {
@@ -76,13 +76,6 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
   }
   std::ranges::sort(objects, {}, &ObjectInfo::url);
   return objects;
-}
-
-// The folder above the first wildcard.
-std::optional<std::string> GlobRoot(const std::string& url) {
-  const size_t wildcard = url.find_first_of("*?[");
-  if (wildcard == std::string::npos) return std::nullopt;
-  return url.substr(0, url.rfind('/', wildcard));
 }
 
 // Some tools mark a folder in a bucket with an empty object of its name. `all` are sorted.
@@ -125,7 +118,9 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
   Found found{.root = url};
   Segments pattern;
   std::vector<ObjectInfo> objects = store.List(url);
-  if (const auto glob_root = GlobRoot(url); glob_root && objects.empty()) {
+  const auto glob_root = GlobRoot(url);
+  if (objects.empty()) RequireOneMeaning(store, glob_root.value_or(url));
+  if (glob_root && objects.empty()) {
     found.root = *glob_root;
     pattern = SegmentsBelow(found.root, url);
     objects = ListGlob(store, found.root, url, pool);

@@ -1,0 +1,90 @@
+#include "table/listing/wildcards.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <format>
+#include <set>
+#include <vector>
+
+#include "base/error.h"
+#include "store/url.h"
+#include "table/listing/paths.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr const char* kWildcards = "*?[";
+constexpr size_t kAsciiLetters = 128;
+
+bool IsAscii(std::string_view letter) { return static_cast<unsigned char>(letter[0]) < kAsciiLetters; }
+
+std::vector<std::string_view> LettersOf(std::string_view text) {
+  std::vector<std::string_view> letters;
+  while (!text.empty()) {
+    size_t bytes = 1;
+    while (!IsAscii(text) && bytes < text.size() && (text[bytes] & 0xC0) == 0x80) ++bytes;
+    letters.push_back(text.substr(0, bytes));
+    text.remove_prefix(bytes);
+  }
+  return letters;
+}
+
+// A letter beyond ASCII becomes a byte that compares with the `known` letters' bytes as it does with them.
+std::string InOneByteEach(std::string_view text, const std::set<std::string_view>& known) {
+  std::string bytes;
+  for (const std::string_view letter : LettersOf(text)) {
+    const size_t rank = std::distance(known.begin(), known.lower_bound(letter));
+    bytes += IsAscii(letter) ? letter[0] : static_cast<char>(kAsciiLetters + 2 * rank + known.count(letter));
+  }
+  return bytes;
+}
+
+bool MatchesBytes(std::string_view pattern, std::string_view name) {
+  return fnmatch(std::string(pattern).c_str(), std::string(name).c_str(), 0) == 0;
+}
+
+bool MatchesItself(std::string_view name) {
+  return name.find_first_of("*?") != std::string_view::npos && MatchesBytes(name, name);
+}
+
+}  // namespace
+
+bool MatchesName(std::string_view pattern, std::string_view name) {
+  if (pattern.find_first_of("?[") == std::string_view::npos) return MatchesBytes(pattern, name);
+  std::set<std::string_view> known;
+  std::ranges::remove_copy_if(LettersOf(pattern), std::inserter(known, known.end()), IsAscii);
+  if (2 * known.size() >= kAsciiLetters) {
+    throw Error(ErrorKind::kUsage, std::format("the pattern {} has too many different letters", pattern),
+                "split it into several paths");
+  }
+  return MatchesBytes(InOneByteEach(pattern, known), InOneByteEach(name, known));
+}
+
+std::optional<std::string> GlobRoot(const std::string& url) {
+  for (size_t wildcard = url.find_first_of(kWildcards); wildcard != std::string::npos;) {
+    const size_t end = url.find('/', wildcard);
+    // A stray empty folder named * hides nothing.
+    const bool is_last_pattern = end == std::string::npos && MatchesItself(NameOf(url));
+    if (is_last_pattern || !IsFolder(url.substr(0, end))) return url.substr(0, url.rfind('/', wildcard));
+    wildcard = url.find_first_of(kWildcards, end);
+  }
+  return std::nullopt;
+}
+
+void RequireOneMeaning(Store& store, const std::string& root) {
+  for (std::string folder = root; folder.find_first_of(kWildcards) != std::string::npos;
+       folder = FolderOf(folder)) {
+    const std::string_view own = NameOf(folder);
+    if (!MatchesItself(own)) continue;
+    const std::string above = FolderOf(folder);
+    for (const std::string& name : store.ListNamesAnywhere(above)) {
+      if (name == own || !MatchesName(own, name) || !IsFolder(std::format("{}/{}", above, name))) continue;
+      throw Error(ErrorKind::kInput,
+                  std::format("{} is both a folder and a pattern that matches {}", folder, name),
+                  "rename that folder, or name the files without a glob");
+    }
+  }
+}
+
+}  // namespace nearjoin::table

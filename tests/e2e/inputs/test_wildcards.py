@@ -1,0 +1,80 @@
+"""A glob takes in the files that a shell would."""
+
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT
+from oracle import make_table, read_rows
+
+
+@pytest.fixture
+def write(tmp_path, monkeypatch):
+    """Each file has one row, with its path as the id."""
+
+    def run(*paths):
+        for path in paths:
+            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+            pq.write_table(make_table([(1.0,)], [path]), tmp_path / path)
+
+    monkeypatch.chdir(tmp_path)
+    run("queries")
+    return run
+
+
+@pytest.fixture
+def join(nearjoin, tmp_path):
+    """Gives the files that were read, or with a `code` the refusal."""
+
+    def run(base, code=0):
+        out = tmp_path / "out.parquet"
+        done = nearjoin.run(
+            "join", "--queries", tmp_path / "queries", "--base", base, "--out", out, code=code
+        )
+        return done.stderr if code else {row[2] for row in read_rows(out)}
+
+    return run
+
+
+def test_the_working_folders_name_is_no_pattern(write, join, monkeypatch):
+    write("run[1]/data/x", "run1/data/x", "run1/gone/x")
+    assert join("run[12]/data/*") == {"run1/data/x"}
+    monkeypatch.chdir("run[1]")
+    assert join("data/*") == join("*/x") == join("./") == {"run[1]/data/x"}
+    assert "found no data files" in join("gone", code=INPUT)
+
+
+def test_a_links_target_is_no_pattern(write, join, tmp_path):
+    write("run[1]/data/x", "run1/data/x")
+    (tmp_path / "link").symlink_to("run[1]/data")
+    assert join("link/../data/*") == {"run[1]/data/x"}
+
+
+def test_a_folder_whose_name_matches_itself_and_another_is_refused(write, join):
+    write("run?/data/x")
+    assert join("run?/data/*") == join("run?/") == {"run?/data/x"}
+    write("run1/data/x", "run1/gone/x")
+    for base in "run?/data/*", "run?/gone":
+        assert "both a folder and a pattern" in join(base, code=INPUT)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "names"),
+    [
+        ("????", "Bonn Köln Kéln"),
+        ("?????", "Mainz"),
+        ("?[oö]?n", "Bonn Köln"),
+        ("K[!ö]ln", "Kéln"),
+        ("K[à-ï]ln", "Kéln"),
+        ("K[ê-ö]ln", "Köln"),
+        ("??", "東京 🙂a"),
+        ("*ö*", "Köln"),
+    ],
+)
+def test_a_wildcard_stands_for_a_letter(write, join, pattern, names):
+    write(*(f"t/{name}/x" for name in ("Bonn", "Köln", "Kéln", "Mainz", "東京", "🙂a")))
+    assert join(f"t/{pattern}") == {f"t/{name}/x" for name in names.split()}
+
+
+def test_a_final_slash_asks_for_folders(write, join):
+    write("t/file", "t/a/x", "t/b/c/x")
+    assert join("t/*/") == {"t/a/x", "t/b/c/x"}
+    assert join("t/*") == join("t/**/") == join("t/") == {"t/file", "t/a/x", "t/b/c/x"}
