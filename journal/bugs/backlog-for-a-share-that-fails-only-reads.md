@@ -6,6 +6,8 @@
 
 **Cause.** The leader's probe of an input folder reads no byte of a file, so it finds that share alive.
 
-**Still open.** No fix has been tried. The probe could read one of the plan's files.
+**Fix.** The leader probes the first file of each table that the plan reads, in place of its folder. That reads one byte.
 
-**Test.** `KnownIssueSoDoesEachJobWhoseInputIsListedAndUnreadable`.
+**Limit.** A share that serves this byte and fails others still passes for alive, as does a bucket that fails only `GET`.
+
+**Test.** `UnreadableBacklogTest`.

@@ -9,6 +9,7 @@
 #include "plan/build.h"
 #include "plan/folders.h"
 #include "plan/status.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 
@@ -103,8 +104,19 @@ void Leader::WatchTablesOfQueue() {
     };
     const JobSpec& spec = job.plan->spec();
     watch(spec.out(), JobMarkerUrl(*job.plan));
-    for (const std::string& url : {spec.queries().url(), spec.base().url(), spec.index(), spec.exclude()})
-      watch(url);
+    // A share may list its folders and yet fail every read.
+    const auto watch_input = [&](const std::string& url, const Snapshot& table) {
+      watch(table.files().empty() ? url : table.files(0).url());
+    };
+    watch_input(spec.queries().url(), job.plan->queries());
+    watch_input(spec.exclude(), job.plan->exclusions());
+    if (const IndexInput* index = IndexOf(*job.plan)) {
+      watch_input(spec.index(), index->table());
+      watch(spec.base().url());
+    } else {
+      watch_input(spec.base().url(), job.plan->base());
+      watch(spec.index());
+    }
   }
 }
 

@@ -18,6 +18,7 @@ class BacklogTest : public CoordinatorTest {
   // The job waits for the worker that is down.
   void Queue(Job& each, const std::string& out, const std::string& in) {
     Prepare(each, out, in);
+    if (opens_on_workers) each.spec.mutable_tuning()->set_opens_on_workers(true);
     auditor.NoteSubmit(each.id);
     Request request;
     request.mutable_submit()->set_job_id(each.id);
@@ -41,6 +42,7 @@ class BacklogTest : public CoordinatorTest {
   }
 
   std::deque<Job> backlog;
+  bool opens_on_workers = false;
 };
 
 class DeadBacklogTest : public BacklogTest,
@@ -76,7 +78,10 @@ TEST_F(BacklogTest, KnownIssueEachJobForAFullDiskHoldsTheWorkersInTurn) {
   EXPECT_TRUE(CommitsWithin(200));
 }
 
-TEST_F(BacklogTest, KnownIssueSoDoesEachJobWhoseInputIsListedAndUnreadable) {
+class UnreadableBacklogTest : public BacklogTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnreadableBacklogTest, HoldsUpASoundJobNoLongerThanOneJobWould) {
+  opens_on_workers = GetParam();
   QueueAll();
   const auto fail_files = [](Process& /*process*/, const std::string& url) {
     if (url.starts_with("/lake/") && url.ends_with(".parquet"))
@@ -85,8 +90,15 @@ TEST_F(BacklogTest, KnownIssueSoDoesEachJobWhoseInputIsListedAndUnreadable) {
   world.at("first").defects.on_store = fail_files;
   for (const Address& worker : workers) world.at(worker).defects.on_store = fail_files;
   world.Start("w0");
-  EXPECT_FALSE(CommitsWithin(120));
+  EXPECT_TRUE(CommitsWithin(60));
+
+  world.at("first").defects = {};
+  for (const Address& worker : workers) world.at(worker).defects = {};
+  world.timeline.RunFor(120);
+  for (const Job& each : backlog) EXPECT_TRUE(auditor.Published(each.id)) << each.id;
 }
+
+INSTANTIATE_TEST_SUITE_P(OpensOnWorkers, UnreadableBacklogTest, testing::Bool());
 
 TEST_F(BacklogTest, AWorkerWithADeadMountDoesNotKeepAJobWaitingForADeletedOutput) {
   Queue(job, "/out", "/in/rows");
