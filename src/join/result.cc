@@ -167,7 +167,9 @@ ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, Res
       slice.candidates.push_back(candidate);
       if (!carries) continue;
       const uint64_t position = ValuesOf<uint64_t>(*best.rows, Rows::kPosition)[candidate];
-      if (fetched.insert(position).second) slice.positions_by_stripe[stripes[candidate]].push_back(position);
+      if (!fetched.insert(position).second) continue;
+      slice.positions_by_stripe[stripes[candidate]].push_back(position);
+      slice.fetched_bytes += carried_bytes[candidate];
     }
   }
   return slice;

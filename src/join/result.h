@@ -35,7 +35,8 @@ struct ResultSlice {
   std::vector<uint32_t> candidates;
   // The base rows whose carried columns must be fetched, each listed once.
   std::map<uint32_t, std::vector<uint64_t>> positions_by_stripe;
-  Cursor next;  // Past the last query if this is the last slice.
+  uint64_t fetched_bytes = 0;  // Of those columns.
+  Cursor next;                 // Past the last query if this is the last slice.
 };
 
 // Carried columns come from the stripes in memory, so a job in passes writes each row in its base row's pass.

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "cluster/worker/spread_order.h"
@@ -18,6 +19,10 @@ constexpr double kMostUnmergedRows = 2;
 constexpr double kWriteCost = 0.01;
 constexpr uint32_t kFewBlocks = 8;
 constexpr uint64_t kFewValues = 1 << 18;
+// With more columns on their way, a slow link starves connections until TCP drops them with all that they
+// hold.
+constexpr uint64_t kColumnBytesAtOnce = 256 << 10;
+constexpr uint64_t kLeastFetchesAtOnce = 2;
 
 }  // namespace
 
@@ -222,12 +227,7 @@ Future<std::vector<WrittenPart>> Owner::Write(std::shared_ptr<const Block> block
           CutSlice(work->plan(), StepAt(work->plan(), step), *block, from));
     });
     if (slice->queries.empty()) break;
-    std::vector<Future<Batch>> fetches;
-    for (const auto& [stripe, positions] : slice->positions_by_stripe)
-      fetches.push_back(FetchColumns(stripe, positions));
-    std::vector<Batch> carried;
-    carried.reserve(fetches.size());
-    for (const Future<Batch>& fetch : fetches) carried.push_back(co_await fetch);
+    const std::vector<Batch> carried = co_await FetchColumns(slice);
     parts.push_back(co_await scope_.Expect<WrittenPart>([&](const auto& done) {
       const auto write = [=, work = context_.work, task = task_.ToProto(),
                           attempt = context_.runtime.Random()] {
@@ -240,6 +240,22 @@ Future<std::vector<WrittenPart>> Owner::Write(std::shared_ptr<const Block> block
   co_return parts;
 }
 
+Future<std::vector<Batch>> Owner::FetchColumns(std::shared_ptr<const ResultSlice> slice) {
+  const auto& wanted = slice->positions_by_stripe;
+  fetching_.SetWidth(
+      std::max(kLeastFetchesAtOnce, kColumnBytesAtOnce * wanted.size() / (slice->fetched_bytes + 1)));
+  std::vector<uint32_t> stripes(std::views::keys(wanted).begin(), std::views::keys(wanted).end());
+  // Where some must wait, each block has its own order, so that no holder is asked by all at once.
+  if (stripes.size() > fetching_.width())
+    std::ranges::sort(stripes, {}, [&](uint32_t stripe) { return Hash(stripe, task_.index); });
+  std::map<uint32_t, Future<Batch>> fetches;
+  for (const uint32_t stripe : stripes) fetches.emplace(stripe, FetchColumns(stripe, wanted.at(stripe)));
+  std::vector<Batch> carried;
+  carried.reserve(fetches.size());
+  for (const Future<Batch>& fetch : fetches | std::views::values) carried.push_back(co_await fetch);
+  co_return carried;
+}
+
 Future<Batch> Owner::FetchColumns(uint32_t stripe, std::vector<uint64_t> positions) {
   Question question;
   question.mutable_columns()->set_stripe(stripe);
@@ -248,11 +264,14 @@ Future<Batch> Owner::FetchColumns(uint32_t stripe, std::vector<uint64_t> positio
     return std::ranges::all_of(context_.routes().HoldersOf(stripe),
                                std::bind_front(&Peers::IsSilent, &context_.peers));
   };
-  for (size_t turn = 0;; co_await scope_.Sleep(kTickSeconds)) {
+  for (size_t tries = 0;; co_await scope_.Sleep(kTickSeconds)) {
+    const auto turn =
+        co_await scope_.Expect<Turnstile::Turn>([&](const auto& begin) { fetching_.Enter(scope_, begin); });
     const std::vector<Address> holders = PreferredHolders(context_, stripe);
     if (holders.empty()) continue;
     const auto reply = co_await scope_.Expect<std::optional<Reply>>([&](const auto& done) {
-      context_.calls.Ask(scope_, holders[turn++ % holders.size()], question, done, {.waits = all_are_silent});
+      context_.calls.Ask(scope_, holders[tries++ % holders.size()], question, done,
+                         {.waits = all_are_silent});
     });
     if (reply) co_return reply->rows;
   }

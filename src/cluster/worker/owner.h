@@ -48,6 +48,8 @@ class Owner {
   bool ShouldMerge() const;
   // Writes slice by slice, with the carried columns that it fetches for the winners.
   Future<std::vector<WrittenPart>> Write(std::shared_ptr<const Block> block);
+  // In the order of the stripes.
+  Future<std::vector<Batch>> FetchColumns(std::shared_ptr<const ResultSlice> slice);
   Future<Batch> FetchColumns(uint32_t stripe, std::vector<uint64_t> positions);
 
   JobContext& context_;
@@ -63,6 +65,7 @@ class Owner {
   size_t opened_ = 0;  // In this round.
   size_t merged_ = 0;
   Future<>::Promise on_result_;
+  Turnstile fetching_{context_.runtime, 1};
 
   Counters counters_;
   std::vector<float> tile_seconds_;
