@@ -81,3 +81,6 @@ Two runs with three quarters lost are left out, EXACT's and one of APPROX, since
 
 The margins are thin. An earlier table, with eight clusters and without the saved lists or [a grown fleet's smaller shares](relief.md), reached 1.32 with three quarters lost, 1.43 when grown, and 1.39 at 2 s.
 Fewer clusters explain some of the difference. On the busy Xeon, APPROX took about 1.3 with three quarters lost, and once 1.8, in a new plan of two passes. A seventh of its blocks are under way at once, and all those begin again.
+
+After [the fix for spare copies](bugs/lives-spent-on-spare-copies.md), APPROX with a worker replaced about every 0.5 s took 33 and 39 s, against 15 and 14 s. Its plan had one copy, so that fix
+does not apply. `KnownIssueEachLifeSpendsMuchOfItsWorkOnWhatTheLastOneHad` counts the extra work in the simulator, where it is 1.55 times the undisturbed.

@@ -53,5 +53,17 @@ TEST_F(ShortLivesTest, KnownIssueAJobHardlyMovesIfEvenASmallShareTakesMostOfALif
   EXPECT_GT(Slowdown(1, 3), 2.5);
 }
 
+// Expected to fail, likewise. This plan has no spare copies to give up.
+TEST_F(ShortLivesTest, KnownIssueEachLifeSpendsMuchOfItsWorkOnWhatTheLastOneHad) {
+  const auto computed = [&] { return world.timeline.now() - world.WaitedSeconds(); };
+  world.weather.compute_seconds = 0.8;
+  for (Job* each : {&job, &later}) each->spec.mutable_tuning()->set_copies(3);
+  SecondsOfApprox(job, /*replaces_workers=*/false, 600);
+  const double undisturbed = computed();
+  SecondsOfApprox(later, /*replaces_workers=*/true, 600);
+  ASSERT_TRUE(auditor.Published(job.id) && auditor.Published(later.id));
+  EXPECT_GT(computed() - undisturbed, 1.25 * undisturbed);
+}
+
 }  // namespace
 }  // namespace nearjoin::sim
