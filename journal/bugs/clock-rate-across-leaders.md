@@ -1,4 +1,4 @@
-# A clock's rate can swap two jobs across a takeover (open)
+# A clock's rate can swap two jobs across a takeover
 
 **Found by** the simulator: seed 96888 of 100,000, at `66034ad`.
 
@@ -22,3 +22,5 @@ This seed is narrower, as the old leader did hear B. These ways to use that were
 | The leader tells the standbys, and they note when each submit first reached them | Two more things for each standby to keep, and no help after a restart |
 
 **Test.** `late_seeds_test.cc` expects the seed to fail.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

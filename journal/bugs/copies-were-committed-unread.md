@@ -24,3 +24,4 @@ and they stop after 20 s in each try. A copy of a night of nulls is no longer se
 
 **Still open.** DuckDB needs `union_by_name` where copies were left out. A needed copy has no bound on its time, and holds a huge value about six times.
 See `tests/known_issues/test_copies_of_partitions.py`.
+The time has no test, since the manual promises none.

@@ -1,4 +1,4 @@
-# Ctrl-C does not cancel a job on a cluster with no worker (open)
+# Ctrl-C does not cancel a job on a cluster with no worker
 
 **Found by** an independent check of clients' records under faults, at `962eddc`. `fbaab8e` had it too.
 
@@ -16,3 +16,5 @@ We wrote a change that sends the cancel after that submit has run out of patienc
 while `--state` is down, or report a cancel that a leader without the right `--state` had stored.
 
 **Test.** `tests/known_issues/test_unaccepted_jobs.py` expects it to fail.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

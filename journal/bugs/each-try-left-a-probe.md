@@ -21,3 +21,5 @@
 
 **Still open.** The first try's probe [stays until `clean`](stray-progress-and-probes.md). Each try still leaves one if the fault spares that write, as when only the plan cannot be written.
 `KnownIssueEachTryLeavesAProbeIfOnlyThePlanCannotBeWritten` shows that. A client that is alive leaves one a try too, until its patience ends.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

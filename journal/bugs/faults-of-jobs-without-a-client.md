@@ -15,3 +15,5 @@ The same test found two older faults of jobs that wait.
 
 - Their ids were not held against a job with other options. That [is fixed](id-of-a-waiting-job-was-taken.md), but **open** just after a change of leader.
 - The lower priority went first in 12 of 20 runs. That [is fixed](waiting-jobs-ignored-their-priority.md), but **open** on a new `--state` and during a takeover.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

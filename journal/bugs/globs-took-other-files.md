@@ -16,3 +16,4 @@ We did not escape the working folder in the recorded path. Plans, indexes and gu
 
 **Where it still differs from bash.** Classes such as `[[:alpha:]]` hold only ASCII. `t/*/b/../x` is `t/*/x`. A final slash after a name with brackets
 alone is dropped, since that may be a Delta table which the client cannot see.
+`tests/known_issues/test_unusual_globs.py` shows all three.

@@ -16,3 +16,5 @@ The standbys are not asked about this refusal. In a first attempt they were, and
 
 **Still open.** A new leader knows of a waiting job only once its client has asked again, within about 2 s.
 A second job that comes in that gap gets the id, and the first one's client gets the refusal. `KnownIssueAnotherJobTakesItsIdAfterAChangeOfLeader` shows it.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -13,3 +13,4 @@
 **Cost.** A machine with a role and such a profile no longer falls back on its role.
 
 **Left.** The SDK finds no `default` profile in a file with colons, and nothing names one, so that still counts as no source.
+`tests/known_issues/test_default_profile.py` shows it.

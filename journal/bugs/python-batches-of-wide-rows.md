@@ -18,3 +18,5 @@ threads belongs to the caller's whole database. With row groups of 40 MB it took
 **Test.** `test_large_tables_stay_within_memory[3072]`, in `tests/python/test_lazy_tables.py`.
 
 **Cost.** More, smaller batches.
+
+**Since then,** the test of DuckDB on many threads passes, and has lost its mark.

@@ -17,3 +17,5 @@ if no read of it has ended, or if it now has no rows. polars' iterator is read f
 `test_a_polars_series_of_objects_is_refused`.
 
 **Cost.** DuckDB's plan does not tell an Arrow table from a reader, so a relation over either must be made anew if its first copy was cut short.
+
+**Since then,** both cases of the test of a panic pass, and have no mark.

@@ -13,3 +13,4 @@ leader's own tries has an unknown outcome. Beside such a namesake, a refusal tha
 **Test.** `test_a_refusal_by_a_leader_that_is_denied_the_output_keeps_out_a_late_plan`. The namesake has no test of its own.
 
 **Cost.** A command that is denied its output across a change of leader uses up its id.
+It does so even if no earlier leader heard it, which is open (`tests/known_issues/test_refused_ids.py`).

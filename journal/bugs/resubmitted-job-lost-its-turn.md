@@ -16,3 +16,5 @@ The way of a message only ever makes a job seem younger, so the time does not cr
 **Cost.** A few bytes in those answers. If the leader is lost before its first answer, the first job [is lost with it](waiting-job-was-lost-with-its-client.md), and the command is a new job.
 
 **Still open.** A second command that is accepted before the first asks again [gives the job a new turn](second-command-gave-a-job-its-place.md).
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

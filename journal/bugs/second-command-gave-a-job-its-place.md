@@ -26,3 +26,5 @@ An independent test of this fix showed it in two ways:
 Neither was built. `SecondCommandTest` shows both. The manual called the first way a limit for a while, but `fbaab8e` promised the order without one, so it is a known issue.
 
 Also, the retry's client learns the first command's time, but not its priority and deadline, so a new leader takes the retry's. Nothing was tried (`tests/known_issues/test_unaccepted_jobs.py`).
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -17,3 +17,5 @@
 **What was considered for the last.** A job that ends could delete the lone probes of other runs with its id, as `clean` does. But a probe names its state folder only by its path. Two clusters with the same path on
 their own disks, which run one night into one table, would then fail each other's jobs with nobody having asked for a clean-up. The probe would first have to hold the state folder's identity.
 A real kill between the two writes showed that `clean --state --delete` removes the file.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -20,3 +20,5 @@ has not returned. `fbaab8e` dropped the job as soon as its client ended, and its
 An independent test of this fix found that the job is also lost if its client ends after the workers have come, and a passing fault then meets the admission.
 The leader leaves the retry to a client that is gone. It could keep the job and retry itself, but a client that had given up with code 4 would then see it commit hours later.
 That was not built. `KnownIssueOneIsLostIfItsClientEndsDuringAPassingFault` shows it.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -17,3 +17,5 @@ as Ctrl-C does. Two of these changed later: it [tries without limit](waiting-job
 **Still open.** The job is lost if the leader goes too (`tests/known_issues/test_unaccepted_jobs.py`). No client has then been told that it is stored. Accepting it at once would write into an output that may be
 dropped meanwhile. Storing only the request needs its age on a clock that the next leader shares, or it could replace a later job's result. And with no worker up, nobody has confirmed that `--state` is the right folder. Neither was built.
 It is also lost if its client ends [around a passing fault](waiting-job-was-lost-in-an-outage.md).
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -19,3 +19,5 @@ The two after them show that nothing is held up for good.
 that it has seen waiting. On a new `--state` it tells the clients to try again until a worker has found the folder, and forgets their submits. A new leader never saw them wait.
 Counting every submit under `--min-workers` would not be enough, since they arrive in any order, and the first may start before the next has come. Nothing was built.
 `KnownIssueTheLowerPriorityStartsFirstAfterAChangeOfLeader` shows the takeover.
+
+**Since then,** a job is [accepted before it is planned](../accept-then-plan.md). That entry replaces what this one calls open, and its tests.

@@ -61,10 +61,8 @@ def cancel_for_a_while(cluster):
 
 
 def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
-    start_cluster, small_tables, tmp_path
+    start_cluster, small_tables, tmp_path, request
 ):
-    if int(subprocess.check_output(["stat", "-c", "%W", tmp_path])) == 0:
-        pytest.xfail("a known issue where the file system keeps no birth times")
     out, moved = tmp_path / "share/live/out", tmp_path / "share/attic/out"
     cluster = published_by_a_dead_leader(start_cluster, small_tables, out, tmp_path)
     moved.parent.mkdir()
@@ -72,7 +70,10 @@ def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
     cluster.restart(cluster.coordinators[0])
     cancel_for_a_while(cluster)
     moved.rename(out)
-    assert ending_of(cluster)["state"] == "committed"
+    state = ending_of(cluster)["state"]
+    if int(subprocess.check_output(["stat", "-c", "%W", tmp_path])) == 0:
+        request.applymarker(pytest.mark.xfail(state == "cancelled", reason="no birth times, as on NFS"))
+    assert state == "committed"
 
 
 def test_so_can_one_whose_table_on_s3_is_deleted(nearjoin, start_cluster, small_tables, tmp_path):
