@@ -17,7 +17,7 @@ An independent reading listed every allowance in the two judges. Each is now gon
 | Allowance | Now |
 |---|---|
 | Any failure of kind "unavailable" after ten crashes in the seed | Only "workers died while", after ten crashes since that job was sent |
-| Any refusal for 60 s after a read-only state folder, in a storm | Only one [for a write that met it](bugs/rare-seeds.md#seed-97715-of-9a086d56) |
+| Any refusal for 60 s after a read-only state folder, in a storm | Only one [for a write that met it](bugs/rare-seeds.md#seed-97715-of-9a086d56), within that time |
 | 25 s to name a stuck scratch | 10 s |
 | Any failure where bad workers are over a quarter of the plan, in a storm | Only an error that a bad worker reported about that run. The promise is for a quarter. The product's third is slack |
 | Any failure of a job that a coordinator without the output planned, in a storm | Only one that names the missing marker |

@@ -25,7 +25,15 @@ Here the judge was wrong. A plan's write met a read-only state folder just befor
 In between, the leader looked for a rival's plan, deleted its draft, proved its lead and stored the history, one call after another. The judge allowed 1 s, which nothing promises.
 
 It now goes by the cause (`tests/sim/refused_writes.h`). Each write of a job's records that was turned down excuses one refusal of that job, by that coordinator, with that error.
-Before, any refusal with the words "Read-only file system" passed, in a storm for a further 60 s. The seeds no longer bound the delay.
-`TheRefusalComesAtOnceAndLeavesTheIdFree` holds it to 1 s on a store of a fixed speed, and the other cases of `OneRefusedWriteTest` check the judge.
+Before, any refusal with the words "Read-only file system" passed, in a storm for a further 60 s.
+`TheRefusalComesAtOnceAndLeavesTheIdFree` holds the delay to 1 s on a store of a fixed speed, and the other cases of `OneRefusedWriteTest` check the judge.
+
+A review found that judge weaker in one way: it put no bound on the delay. So the old bounds are back beside the cause. A refusal may pass them only
+within the time of 50 store calls from its write. This seed took 30 to 35. Two planted bugs failed this many of 300 seeds of `state-read-only`:
+
+| Planted in the leader | By the clock | By the cause | By both |
+|---|---|---|---|
+| It sleeps 5 s before each refusal | 56 | 0 | 56 |
+| It repeats an old refusal to new jobs | 16 | 36 | 36 |
 
 Telling the client to try again once the history is stored was weighed, and not built. Where only `jobs/` takes no writes, a prompt refusal would become a wait and exit code 4.

@@ -127,7 +127,15 @@ void Mishaps::MakeStateReadOnly() {
     world_.timeline.Trace("the state takes writes again");
     world_.read_only.clear();
   });
-  auditor_.AllowRefusals(std::bind_front(&RefusedWrites::Excuse, &refused_writes_.emplace(world_)));
+  refused_writes_.emplace(world_);
+  // The refusal must be prompt too. Only a storm or a slow store may keep it on its way for longer.
+  auditor_.AllowRefusals([this, until = end + (timing_.is_calm ? 1 : 60)](
+                             const Address& from, const std::string& job_id, const Failure& failure) {
+    constexpr int kStoreCallsOfARefusal = 50;
+    if (!refused_writes_->Excuse(from, job_id, failure)) return false;
+    const double in_store = kStoreCallsOfARefusal * world_.weather.store_seconds;
+    return world_.timeline.now() <= std::max(until, refused_writes_->RefusedAt(from, failure) + in_store);
+  });
 }
 
 void Mishaps::TakeFromCoordinator(Hazard hazard) {

@@ -13,9 +13,10 @@ namespace nearjoin::sim {
 class RefusedWrites {
  public:
   explicit RefusedWrites(World& world) {
-    world.on_read_only = [this](const Machine& writer, const std::string& url, const Error& error) {
+    world.on_read_only = [this, &world](const Machine& writer, const std::string& url, const Error& error) {
       Write& write = writes_[{writer.address, error.what()}];
       write.url = url;
+      write.refused_at = world.timeline.now();
       ++write.untold;
     };
     world.send_watchers.emplace_back([this, &world](const Machine& from, const Message& message) {
@@ -38,9 +39,15 @@ class RefusedWrites {
            write->second.url == std::format("{}/queue/{}", kStateUrl, job_id);
   }
 
+  // When the write that excuses this refusal was turned down.
+  double RefusedAt(const Address& from, const Failure& failure) const {
+    return writes_.at({from, failure.message()}).refused_at;
+  }
+
  private:
   struct Write {
     std::string url;
+    double refused_at = 0;
     int untold = 0;
     double told_at = -1;
     bool is_overtold = false;
