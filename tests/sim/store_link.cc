@@ -77,7 +77,8 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   if (const auto& refusal = defects.refusal) {
     throw Error(refusal->kind(), std::format("cannot {} {}: {}", verb, url, refusal->what()));
   }
-  if (is_in(defects.down) && !(defects.caches_attributes && verb == "STAT")) throw NoAnswer(verb, url);
+  const bool is_spared = (defects.caches_attributes && verb == "STAT") || (defects.still_reads && !writes);
+  if (is_in(defects.down) && !is_spared) throw NoAnswer(verb, url);
   if (is_in(defects.unmounted)) return *machine_.own_disk;
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
     const Error error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
@@ -90,8 +91,12 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
 void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link, double bytes) {
   const Weather& weather = world_.weather;
   const bool is_throttled = weather.throttles_writes && verb.starts_with("PUT");
+  const auto is_full = [&, &defects = machine_.defects] {
+    return world_.store_requests >= weather.store_requests ||
+           (!defects.busy.empty() && IsWithin(url, defects.busy) && world_.dice.Chance(defects.busy_share));
+  };
   // A request that finds the store full is repeated as the real client repeats it.
-  for (int failures = 1; is_throttled || world_.store_requests >= weather.store_requests; ++failures) {
+  for (int failures = 1; is_throttled || is_full(); ++failures) {
     ++times_overloaded_;
     ++world_.slow_downs;
     Travel(verb, url);

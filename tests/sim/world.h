@@ -71,6 +71,9 @@ struct Defects {
   std::string read_only;
   std::string down;                      // Calls below this folder meet a passing fault.
   bool caches_attributes = false;        // A stat is answered even there.
+  bool still_reads = false;              // So is all but a write.
+  std::string busy;                      // Requests below this folder get status 503.
+  double busy_share = 1;                 // Or only so many of them.
   std::string hung;                      // Calls below this folder wait for as long as it is named here.
   bool hangs_for_good = false;           // They wait even then, as when a share is mounted anew.
   std::optional<Error> refusal;          // Of every store call.

@@ -15,6 +15,8 @@ namespace {
 constexpr double kCallsToARenewal = 3;
 // After so many failures in a row, with no "slow down" among them, the leader is cut off from the store.
 constexpr int kMostFailedRounds = 10;
+// A bucket that is busy for everyone hardly ever answers so many in a row at the first try.
+constexpr int kLooksAtABucket = 3;
 constexpr double kAwakeSeconds = 2 * kBusyTakeOverSeconds;
 constexpr double kRestingRenewSeconds = 10 * kRenewSeconds;
 
@@ -133,13 +135,21 @@ Detached Election::LookInto(Plea plea) {
     const std::optional<Plan> plan = Ledger(store, state_url).ReadPlan(plea.job_id());
     Require(plan && OpenOutput(store, *plan, pool)->FindPublished(), "a job's marker or its result");
   };
-  const double deadline = runtime_.Now() + kTakeOverSeconds;
-  const bool has_answer = co_await scope_.Succeeds(look);
+  const bool is_bucket = IsS3(plea.silent_url());
+  const uint64_t overloads = runtime_.store().TimesOverloaded();
+  bool has_answer = true;
+  bool is_late = false;
+  for (int looks = is_bucket ? kLooksAtABucket : 1; has_answer && looks > 0; --looks) {
+    const double deadline = runtime_.Now() + kTakeOverSeconds;
+    has_answer = co_await scope_.Succeeds(look);
+    if (is_bucket && runtime_.store().TimesOverloaded() > overloads) has_answer = false;
+    is_late |= runtime_.Now() > deadline;
+  }
   // A share that was silent here too has only just come back, and so it may have for the leader.
-  const bool was_silent = !plea.silent_url().empty() && (has_failed_to_look_ || runtime_.Now() > deadline);
+  const bool was_silent = !plea.silent_url().empty() && (has_failed_to_look_ || is_late);
   has_failed_to_look_ = !has_answer;
   // A bucket's own retries hide the end of an outage, so the leader must plead a second time.
-  const bool is_first_plea = IsS3(plea.silent_url()) && runtime_.Now() > may_relieve_at_ + kReliefSeconds;
+  const bool is_first_plea = is_bucket && runtime_.Now() > may_relieve_at_ + kReliefSeconds;
   if (has_answer && (was_silent || is_first_plea)) {
     may_relieve_at_ = runtime_.Now() + kReliefSeconds + kTakeOverSeconds;
   } else if (has_answer && Relieve()) {

@@ -246,7 +246,7 @@ void SecondOpinions::SuspectSharesOf(const JobSpec& spec) {
 }
 
 std::string SecondOpinions::DeadUrl() const {
-  return suspects_.dead().empty() ? "" : *suspects_.dead().begin();
+  return suspects_.dead().empty() ? suspects_.Refusing() : *suspects_.dead().begin();
 }
 
 Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/table_watch.h"
 
+#include <limits>
+
 #include "store/url.h"
 
 namespace nearjoin {
@@ -18,6 +20,13 @@ void TableWatch::Suspect(const std::string& url, const std::string& file) {
   table->second.file = file;
   table->second.named_at = runtime_.Now();
   if (is_new) LookLater(url);
+}
+
+std::string TableWatch::Refusing() const {
+  for (const auto& [url, table] : watched_) {
+    if (runtime_.Now() < table.refusing_until) return url;
+  }
+  return "";
 }
 
 void TableWatch::LookLater(const std::string& url) {
@@ -39,20 +48,29 @@ Detached TableWatch::LookAtDue() {
       continue;
     }
     const uint64_t overloads = runtime_.store().TimesOverloaded();
-    bool fails = false;
+    const bool was_refusing = began < table.refusing_until;
+    if (was_refusing) table.refusing_until = std::numeric_limits<double>::infinity();
+    bool refuses = false;
     try {
       co_await scope_.Try([&store = runtime_.store(), url, file = table.file] {
         if (file.empty()) ProbeStoreOf(store, url);
         return file.empty() || store.Get(file);
       });
     } catch (const Error& error) {
-      const bool is_only_busy = IsS3(url) && runtime_.store().TimesOverloaded() > overloads;
-      fails = error.kind() == ErrorKind::kUnavailable && !is_only_busy;
+      refuses = error.kind() == ErrorKind::kUnavailable;
     }
-    table.failing_since = fails ? std::optional(table.failing_since.value_or(began)) : std::nullopt;
+    const double now = runtime_.Now();
+    const auto has_lasted = [&](bool holds, std::optional<double>& since) {
+      since = holds ? std::optional(since.value_or(began)) : std::nullopt;
+      return since && now - *since >= pace_.dead_seconds;
+    };
+    const bool is_only_busy = IsS3(url) && runtime_.store().TimesOverloaded() > overloads;
+    const bool fails = refuses && !is_only_busy;
     if (!fails) dead_.erase(url);
-    if (fails && runtime_.Now() - *table.failing_since >= pace_.dead_seconds) dead_.insert(url);
-    LookLater(url);
+    if (has_lasted(fails, table.failing_since)) dead_.insert(url);
+    table.refusing_until = has_lasted(refuses, table.refusing_since) ? now + kReliefSeconds : 0;
+    // A second look follows at once, so that the table is named for as long as a standby needs.
+    is_only_busy && !was_refusing && table.refusing_until > 0 ? due_.push_front(url) : LookLater(url);
   }
   --looks_;
 }

@@ -28,12 +28,16 @@ class TableWatch {
   // its server may still know names.
   void Suspect(const std::string& url, const std::string& file = "");
   const std::set<std::string>& dead() const { return dead_; }
+  // One whose bucket has refused every look for as long, but may only be busy. Or nothing.
+  std::string Refusing() const;
 
  private:
   struct Watched {
     std::string file;
     double named_at = 0;
     std::optional<double> failing_since;
+    std::optional<double> refusing_since;  // A busy bucket counts too.
+    double refusing_until = 0;             // That grows stale during long looks at other tables.
   };
 
   void LookLater(const std::string& url);

@@ -123,14 +123,22 @@ TEST_F(CoordinatorTest, AStuckJobDoesNotGiveWayToOneThatIsStuckBesideIt) {
   EXPECT_THAT(events, testing::Not(testing::Contains(testing::HasSubstr("gives its workers"))));
 }
 
-class LostBucketTest : public CoordinatorTest, public testing::WithParamInterface<bool> {
+class BucketTest : public CoordinatorTest {
  protected:
-  LostBucketTest() {
+  BucketTest() {
     world.weather.compute_seconds = 1;
     Submit(job, "s3://bucket/out");
     RunUntilAccepted();
   }
 
+  void LoseWrites(const Address& node) {
+    world.at(node).defects.down = "s3://bucket";
+    world.at(node).defects.still_reads = true;
+  }
+};
+
+class LostBucketTest : public BucketTest, public testing::WithParamInterface<bool> {
+ protected:
   std::string& LostBy(const Address& node) {
     return GetParam() ? world.at(node).defects.hung : world.at(node).defects.down;
   }
@@ -152,6 +160,50 @@ TEST_P(LostBucketTest, OfAllCoordinatorsKeepsTheLeader) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Hangs, LostBucketTest, testing::Bool());
+
+TEST_F(BucketTest, ThatIsBusyForTheLeaderAloneMakesItYield) {
+  world.at("first").defects.busy = "s3://bucket";
+  EXPECT_TRUE(CommitsWithin(180));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(BucketTest, ThatIsBusyForAllCoordinatorsKeepsTheLeader) {
+  for (const double share : {1.0, 0.95, 0.8, 0.0}) {
+    for (const Address node : {"first", "second"}) {
+      world.at(node).defects.busy = "s3://bucket";
+      world.at(node).defects.busy_share = share;
+    }
+    world.timeline.RunFor(600);
+  }
+  EXPECT_TRUE(auditor.Published(job.id));
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(BucketTest, ThatRecoversWhileAnotherStaysBusyKeepsTheLeader) {
+  Submit(later, "s3://bucket/spare");
+  world.timeline.RunFor(1);
+  for (const std::string folder : {"s3://bucket", "s3://bucket/spare"}) {
+    world.at("first").defects.busy = world.at("second").defects.busy = folder;
+    world.timeline.RunFor(200);
+  }
+  EXPECT_TRUE(auditor.Published(job.id));
+  EXPECT_FALSE(auditor.Published(later.id));
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(BucketTest, ThatNoCoordinatorCanWriteKeepsTheLeader) {
+  LoseWrites("first");
+  LoseWrites("second");
+  EXPECT_FALSE(CommitsWithin(300));
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(BucketTest, KnownIssueALeaderThatAloneCannotWriteItDoesNotYield) {
+  LoseWrites("first");
+  EXPECT_FALSE(CommitsWithin(300));
+  world.Crash("first");
+  EXPECT_TRUE(CommitsWithin(60));
+}
 
 }  // namespace
 }  // namespace nearjoin::sim
