@@ -1,6 +1,7 @@
 #include "store/s3_client.h"
 
 #include <absl/strings/str_join.h>
+#include <aws/common/device_random.h>
 #include <aws/core/Aws.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
@@ -10,8 +11,10 @@
 #include <aws/crt/io/Bootstrap.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <mutex>
@@ -32,6 +35,9 @@ constexpr long kCompletionTimeoutSeconds = 900;
 constexpr unsigned kMaxConnections = 256;
 // By default curl makes a system call for every 16 KiB. This much still stays in the CPU's cache.
 constexpr long kReceiveBytes = 256 << 10;
+// Two sources of randomness, an event loop's two, and a first connection's two.
+constexpr size_t kFilesOfSdk = 6;
+constexpr size_t kBytesOfSdk = 16 << 20;
 
 // Of this thread's latest request.
 thread_local int times_sent = 0;
@@ -152,8 +158,50 @@ class HttpClientFactory final : public Aws::Http::HttpClientFactory {
   }
 };
 
+// No exception can pass through the SDK's C libraries, so the process ends as on an uncaught lack of memory.
+void* Granted(void* block) {
+  try {
+    return block != nullptr ? block : throw std::bad_alloc();
+  } catch (const std::bad_alloc&) {
+    std::terminate();
+  }
+}
+
+// Those libraries abort if their allocator fails.
+void ReportLackOfMemory(aws_allocator& allocator) {
+  allocator = {
+      .mem_acquire = [](aws_allocator*, size_t bytes) { return Granted(std::malloc(bytes)); },
+      .mem_release = [](aws_allocator*, void* block) { std::free(block); },
+  };
+}
+
+// They also abort if they cannot open the files that they keep.
+void RequireSpareFiles() {
+  std::array<int, kFilesOfSdk> files{};
+  for (int& file : files) file = eventfd(0, EFD_CLOEXEC);
+  const bool lacks_files = std::ranges::count(files, -1) > 0 && (errno == EMFILE || errno == ENFILE);
+  for (const int file : files) {
+    if (file >= 0) close(file);
+  }
+  if (lacks_files) throw Error::From(std::system_error(EMFILE, std::generic_category()));
+}
+
+// OpenSSL and libnuma, which they start, have allocators of their own.
+void RequireSpareMemory() {
+  void* volatile room = std::malloc(kBytesOfSdk);
+  if (room == nullptr) throw Error::From(std::bad_alloc());
+  std::free(room);
+}
+
 // It is never shut down: other threads may still be in a call when the process exits.
 void StartSdk() {
+  RequireSpareMemory();
+  RequireSpareFiles();
+  // This opens their source of randomness while there is room for it.
+  uint8_t unused = 0;
+  aws_device_random_u8(&unused);
+  for (aws_allocator* allocator : {aws_default_allocator(), Aws::get_aws_allocator()})
+    ReportLackOfMemory(*allocator);
   Aws::SDKOptions options;
   options.httpOptions.httpClientFactory_create_fn = [] { return std::make_shared<HttpClientFactory>(); };
   options.httpOptions.preservePathSeparators = true;

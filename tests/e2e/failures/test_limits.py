@@ -4,6 +4,7 @@ import socket
 from contextlib import ExitStack
 
 import psutil
+import pytest
 from harness import UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import read_rows
@@ -16,6 +17,14 @@ GIB = 1 << 30
 def with_threads(count):
     """Root has no limit on processes, so only so many huge stacks fit, with room for the job to spare."""
     return ["prlimit", f"--stack={8 * GIB}", f"--as={(8 * count + 7) * GIB}"]
+
+
+def first_requests(nearjoin, folder, limits, *more):
+    """Under each limit, runs the command that only starts the S3 client and makes one request."""
+    with Minio(folder / "minio") as minio:
+        ask = ["s3-settings", "--bucket", minio.new_bucket().removeprefix("s3://")]
+        launchers = [["prlimit", "--core=0", limit, *more] for limit in limits]
+        return [nearjoin.run(*ask, env=minio.env, launcher=launcher, code=None) for launcher in launchers]
 
 
 def test_a_job_does_without_the_threads_that_it_cannot_get(nearjoin, small_tables, tmp_path):
@@ -54,6 +63,27 @@ def test_under_any_limit_on_its_memory_a_job_works_or_names_the_limit(nearjoin, 
         run = nearjoin.run(*join, launcher=limit, code=None)
         assert run.returncode in (0, USAGE, UNAVAILABLE), run.stderr
         assert run.returncode == 0 or "more memory" in run.stderr or "another thread" in run.stderr
+
+
+@pytest.mark.parametrize(
+    ("limits", "lack"),
+    [
+        ([f"--nofile={count}" for count in range(4, 24)], "more open files"),
+        ([f"--data={mib << 20}" for mib in range(25, 65)], "more memory"),
+    ],
+)
+def test_under_any_limit_the_s3_client_starts_or_names_it(nearjoin, tmp_path, limits, lack):
+    runs = first_requests(nearjoin, tmp_path, limits)
+    assert {run.returncode for run in runs} == {0, UNAVAILABLE}
+    assert all(run.returncode == 0 or lack in run.stderr for run in runs)
+
+
+def test_the_allocator_of_the_s3_client_does_not_abort(nearjoin, tmp_path):
+    """The client starts with room to spare, which the large stack of its thread then takes."""
+    limits = [f"--data={mib << 20}" for mib in range(80, 110)]
+    errors = "".join(run.stderr for run in first_requests(nearjoin, tmp_path, limits, f"--stack={64 << 20}"))
+    assert "aws_mem_acquire" not in errors
+    assert "more memory" in errors
 
 
 def test_a_job_ends_if_its_worker_cannot_get_the_memory(nearjoin, start_cluster, small_tables, tmp_path):
