@@ -18,6 +18,7 @@
 #include "job/output.h"
 #include "job/readers.h"
 #include "job/turn.h"
+#include "store/file_store.h"
 #include "store/url.h"
 
 namespace nearjoin {
@@ -363,6 +364,8 @@ std::map<std::string, std::string> FindPartRoots(Store& store, const JobSpec& sp
 // The folders beside one file, in which jobs write their parts. No reader needs them.
 delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta::CleanOptions& options) {
   const std::string side_folder = FindSideFolder(spec);
+  // These come first, so that the job of any upload that is under way shows as unfinished.
+  const Files temporaries = IsS3(spec.out()) ? Files() : ListTemporaries(spec.out());
   delta::Cleaning cleaning;
   for (const auto& [run_id, folder] : FindPartRoots(store, spec, side_folder)) {
     const std::string parts = std::format("{}/{}", folder, delta::DataFolder(run_id));
@@ -380,6 +383,12 @@ delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta:
     store.DeleteFolder(companions);
     store.DeleteEmptyFolders(store.List(side_folder).empty() && IsWithin(folder, side_folder) ? side_folder
                                                                                               : folder);
+  }
+  for (const ObjectInfo& file : temporaries) {
+    if (!cleaning.unfinished_jobs.empty() || file.modified_ms > options.now_ms - options.retention_ms)
+      continue;
+    if (!options.dry_run) store.Delete(file.url);
+    cleaning.deleted.push_back(file);
   }
   return cleaning;
 }

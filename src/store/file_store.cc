@@ -237,13 +237,20 @@ std::string NewTemporary(const fs::path& path) {
   return std::format("{}{:08x}{:08x}", TemporaryStem(path), random(), random());
 }
 
-// A killed upload leaves a large hidden file that nothing else would remove. If its writer is only slow,
-// that one gets a passing fault.
-void RemoveOtherTemporaries(const fs::path& path, const std::string& own) {
+std::vector<std::string> TemporariesOf(const fs::path& path) {
+  std::vector<std::string> found;
   const std::string stem = TemporaryStem(path);
   std::error_code ignored;
   for (fs::directory_iterator it(path.parent_path(), ignored), end; it != end; it.increment(ignored)) {
-    if (it->path().native().starts_with(stem) && it->path() != own) unlink(it->path().c_str());
+    if (it->path().native().starts_with(stem)) found.push_back(it->path());
+  }
+  return found;
+}
+
+// A killed upload leaves a large hidden file. If its writer is only slow, that one gets a passing fault.
+void RemoveOtherTemporaries(const fs::path& path, const std::string& own) {
+  for (const std::string& other : TemporariesOf(path)) {
+    if (fs::path(other) != own) unlink(other.c_str());
   }
 }
 
@@ -516,6 +523,15 @@ class FileStore final : public Store {
 
 std::unique_ptr<Store> OpenFileStore(const ServedRoots& served) {
   return std::make_unique<FileStore>(served);
+}
+
+std::vector<ObjectInfo> ListTemporaries(const std::string& path) {
+  std::vector<ObjectInfo> files;
+  for (const std::string& temporary : TemporariesOf(FollowLinks(path))) {
+    const auto status = StatusOf(temporary);
+    if (status && S_ISREG(status->st_mode)) files.push_back(Describe(temporary, *status));
+  }
+  return files;
 }
 
 }  // namespace nearjoin

@@ -11,4 +11,7 @@ namespace nearjoin {
 // `served` must outlive the store, which checks only the links that a listing comes across.
 std::unique_ptr<Store> OpenFileStore(const ServedRoots& served);
 
+// The hidden files of the uploads to `path` that are under way, or were killed. No listing shows them.
+std::vector<ObjectInfo> ListTemporaries(const std::string& path);
+
 }  // namespace nearjoin

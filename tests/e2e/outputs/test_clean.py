@@ -1,11 +1,15 @@
 """`clean`, on tables that are copied, restored, in use, or left behind by a killed job."""
 
+import os
 import shutil
+import signal
+import time
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from defects import flipping
 from deltalake import DeltaTable
 from harness import CANCELLED, wait_until
 
@@ -144,3 +148,29 @@ def test_a_full_disk_is_freed(nearjoin, small_tables):
         ls disk/out/data"""
     launcher = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
     assert len(nearjoin.run(*small_tables, launcher=launcher).stdout.split()) == 1
+
+
+def test_clean_frees_the_file_that_a_killed_job_was_putting_together(nearjoin, small_tables, tmp_path):
+    out, pattern = tmp_path / "out.parquet", ".nearjoin-tmp-*"
+    nearjoin.run("join", *small_tables, "-k", 1, "--out", out)
+    # The damage makes it try again and again.
+    env = flipping(tmp_path / pattern, tmp_path / "flipped", always=True)
+    job = nearjoin.start("join", *small_tables, "--out", out, "--patience", 600, env=env)
+    while True:
+        os.kill(job.pid, signal.SIGSTOP)
+        assert os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code == os.CLD_STOPPED
+        if any(tmp_path.glob(pattern)):
+            break
+        os.kill(job.pid, signal.SIGCONT)
+        time.sleep(0.001)
+    job.kill()
+    job.wait()
+    (temporary,) = tmp_path.glob(pattern)
+
+    nearjoin.run("clean", "--out", tmp_path / "other.parquet", *AT_ONCE)
+    nearjoin.run("clean", "--out", out, "--delete")
+    assert str(temporary) in nearjoin.json("clean", "--out", out, "--retention", "0s")["files"]
+    assert temporary.exists()
+    nearjoin.run("clean", "--out", out, *AT_ONCE)
+    assert not temporary.exists()
+    assert pq.read_table(out).num_rows == 50
