@@ -4,7 +4,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Endings and records**
 
-- A share that is away for just the two looks around a withdrawal may have a published job end as failed.
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 
 **Memory**

@@ -4,6 +4,6 @@
 
 **Cause.** Without a cluster each try is the last. One look at the bare mount point leads to a withdrawal, which succeeds once the share is back.
 
-**No fix was tried.** A second try before the withdrawal is the likely one.
+**Tried, and undone.** A second try before the withdrawal passed this test. But a share that returned in the midst of that try still failed the job. It also published a job again that had just been undone, which `test_a_deleted_copy_costs_no_other_partition_its_rows` forbids.
 
 **Test.** `test_a_job_without_a_cluster_outlasts_a_moment_without_its_share`, which is expected to fail.

@@ -277,12 +277,12 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 }
 
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
-                     Pool& pool) {
+                     Pool& pool, bool is_committed) {
   Files job_markers = ListOwn(store, url, CompanionFolder(job_id));
   const bool has_leftovers = std::ranges::any_of(job_markers, ShowsLeftovers);
-  const bool was_attempted = LatestAttempt(job_markers) >= 0;
+  const int64_t attempt = LatestAttempt(job_markers);
   std::erase_if(job_markers, std::not_fn(IsJobMarker));
-  if (!job_markers.empty() && !was_attempted) NoteWithdrawal(store, url, job_id);
+  if (!job_markers.empty() && attempt < 0) NoteWithdrawal(store, url, job_id);
   Delete(store, job_markers, pool);
   Files files = ListOwn(store, url, DataFolder(job_id));
   std::ranges::move(ListOwn(store, url, CompanionFolder(job_id)), std::back_inserter(files));
@@ -292,6 +292,8 @@ void DeleteLeftovers(Store& store, const std::string& url, const std::string& jo
         const auto version = judge.VersionOf(job_id);
         // Without its marker, the job may have been published in a log that is not all here.
         if ((!version && !has_leftovers) || judge.EntryMayLand(job_id, files)) return false;
+        // A share that is away for a moment may hide both the later list of notes and the log.
+        if (!version && (is_committed || attempt > judge.version())) return false;
         judge.Retain(version.value_or(pinned_version + 1));
         std::erase_if(files, [&](const ObjectInfo& file) { return judge.IsNeeded(job_id, file); });
         return true;

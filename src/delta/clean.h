@@ -43,9 +43,9 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 
 // Keeps a job that began at `pinned_version` from writing any new log entry, and deletes those of its files
 // that no version has or can get. Any that are in doubt are left to Clean. If it is cut short, either takes
-// it up.
+// it up. If the job `is_committed`, a log that lacks it proves nothing.
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
-                     Pool& pool);
+                     Pool& pool, bool is_committed = false);
 
 // Whether it is a job's marker, without which the job cannot publish.
 bool IsJobMarker(const ObjectInfo& file);

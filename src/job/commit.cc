@@ -448,16 +448,18 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   return Committer(store, plan, proposal, options, store_pool).Run();
 }
 
-void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool) {
-  FreeRoom(store, plan, store_pool);
+void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool, const JobStatus& ending) {
+  FreeRoom(store, plan, store_pool, ending);
   Dequeue(store, plan, store_pool);
 }
 
-void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
+void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus& ending) {
   const Ledger ledger(store, plan.state_url());
   const auto output = OpenOutput(store, plan, store_pool);
+  Outcome outcome;
+  *outcome.mutable_status() = ending;
   // Parts that this node may not delete are left to a clean-up.
-  FaultOf([&] { output->DeleteUnusedParts({}); });
+  FaultOf([&] { output->DeleteUnusedParts(outcome); });
   if (IsIdInUseAgain(ledger, plan)) return;
   ledger.DeleteWorkingFiles(plan.job_id());
   if (output->KeepsRecords()) FaultOf([&] { DeleteOtherDrafts(store, plan, store_pool); });
@@ -487,7 +489,9 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
       if (!plan) return;
       // These records go with the output wherever it is copied.
       plan->mutable_spec()->set_out(next.spec().out());
-      if (ledger.ReadEnding(*plan) || IsForgotten(store, *plan)) DeleteLeftovers(store, *plan, store_pool);
+      const auto ending = ledger.ReadEnding(*plan);
+      if (ending || IsForgotten(store, *plan))
+        DeleteLeftovers(store, *plan, store_pool, ending.value_or(JobStatus()));
     });
   }
 }

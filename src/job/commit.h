@@ -58,9 +58,9 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
                  Pool& store_pool);
 
 // Deletes the unused parts of a job that has ended, and its working files.
-void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool);
+void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool, const JobStatus& ending = {});
 // Its two halves. The second takes the job off the queue.
-void FreeRoom(Store& store, const Plan& plan, Pool& store_pool);
+void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus& ending = {});
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
 // Whether the job keeps no records once it has ended, and has lost its marker. A late write may bring back
 // its plan, which then stands for no job.

@@ -181,8 +181,9 @@ class TableOutput : public Output {
     close_attempt();
   }
 
-  void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
-    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), pool_);
+  void DeleteUnusedParts(const Outcome& outcome) const override {
+    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), pool_,
+                           outcome.status().state() == JobStatus::COMMITTED);
   }
 
  private:

@@ -1,5 +1,6 @@
 // The output's share leaves at each call of a commit in turn, for a moment or for good.
 #include "job/admission.h"
+#include "job/clean.h"
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/output.h"
@@ -27,6 +28,12 @@ class LeavingShare : public Store {
   std::unique_ptr<Upload> StartUpload(const std::string& url) override { return At(url).StartUpload(url); }
   void Delete(const std::string& url) override { At(url).Delete(url); }
   void DeleteFolder(const std::string& folder) override { At(folder).DeleteFolder(folder); }
+
+  void CopyFrom(Store& other) {
+    for (const char* folder : {"/share", "/state"}) {
+      for (const ObjectInfo& file : other.List(folder)) shared.Put(file.url, *other.Get(file.url));
+    }
+  }
 
   MemoryStore shared;
   int calls_before = kForGood;
@@ -85,6 +92,16 @@ class LeavingShareTest : public testing::TestWithParam<Form> {
     return {plan, proposal};
   }
 
+  std::pair<Plan, Outcome> FinishedAfterEarlierJobs(Store& store) {
+    store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
+    for (int number = 0; number < GetParam().earlier_jobs; ++number) {
+      const auto [plan, proposal] = Finished(store, number);
+      Ledger(store, "/state").End(Commit(store, plan, proposal, {}, pool));
+      DeleteLeftovers(store, plan, pool);
+    }
+    return Finished(store, GetParam().earlier_jobs);
+  }
+
   // As a leader does: it waits out a fault at first, and then tries to end the job.
   JobStatus::State EndingOf(Store& store, const Plan& plan, const Outcome& proposal) {
     for (const bool is_last_try : {false, false, true, true}) {
@@ -103,20 +120,12 @@ class LeavingShareTest : public testing::TestWithParam<Form> {
 
 TEST_P(LeavingShareTest, AJobIsCalledCommittedExactlyIfTheShareHasIt) {
   MemoryStore before;
-  before.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
-  for (int number = 0; number < GetParam().earlier_jobs; ++number) {
-    const auto [plan, proposal] = Finished(before, number);
-    Ledger(before, "/state").End(Commit(before, plan, proposal, {}, pool));
-    DeleteLeftovers(before, plan, pool);
-  }
-  const auto [plan, proposal] = Finished(before, GetParam().earlier_jobs);
+  const auto [plan, proposal] = FinishedAfterEarlierJobs(before);
   for (const int away : {1, 2, 3, 4, 6, 9, kForGood}) {
     for (int leaves = 0;; ++leaves) {
       SCOPED_TRACE(std::format("away for {} calls after {}", away, leaves));
       LeavingShare store;
-      for (const char* folder : {"/share", "/state"}) {
-        for (const ObjectInfo& file : before.List(folder)) store.Put(file.url, *before.Get(file.url));
-      }
+      store.CopyFrom(before);
       store.calls_before = leaves;
       store.calls_away = away;
       const JobStatus::State ending = EndingOf(store, plan, proposal);
@@ -127,6 +136,42 @@ TEST_P(LeavingShareTest, AJobIsCalledCommittedExactlyIfTheShareHasIt) {
       if (store.calls_away < away) continue;
       EXPECT_EQ(ending, JobStatus::COMMITTED);
       break;
+    }
+  }
+}
+
+TEST_P(LeavingShareTest, NoCleanUpDeletesAPublishedPart) {
+  MemoryStore before;
+  const auto [plan, proposal] = FinishedAfterEarlierJobs(before);
+  Ledger(before, "/state").End(Commit(before, plan, proposal, {}, pool));
+  for (const bool is_command : {false, true}) {
+    if (is_command && plan.spec().has_iceberg()) continue;  // An offer expires.
+    for (const int away : {1, 2, 3, 4, 6}) {
+      for (int leaves = 0;; ++leaves) {
+        SCOPED_TRACE(std::format("away for {} calls after {}, in `clean`: {}", away, leaves, is_command));
+        LeavingShare store;
+        store.CopyFrom(before);
+        store.calls_before = leaves;
+        store.calls_away = away;
+        try {
+          if (is_command) {
+            Clean(store,
+                  {.out = plan.spec().out(),
+                   .state_url = "/state",
+                   .retention_ms = 0,
+                   .now_ms = int64_t{1} << 50,
+                   .dry_run = false},
+                  pool);
+          } else {
+            DeleteLeftovers(store, plan, pool);
+          }
+        } catch (const Error& error) {
+          EXPECT_LT(store.calls_away, away) << error.what();
+        }
+        for (const Part& part : proposal.parts())
+          EXPECT_TRUE(store.shared.Stat(PartRoot(plan) + "/" + part.path()));
+        if (store.calls_away == away) break;
+      }
     }
   }
 }

@@ -267,8 +267,8 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
   // rows. So they go first, unless the output is slow to answer.
   const auto delete_parts = [&](double seconds) {
     return scope_.Expect([&](const auto& wake) {
-      const auto work = [plan, &store = runtime_.store(), &pool = runtime_.store_pool()] {
-        FreeRoom(store, *plan, pool);
+      const auto work = [plan, ending, &store = runtime_.store(), &pool = runtime_.store_pool()] {
+        FreeRoom(store, *plan, pool, ending);
       };
       scope_.Try(
           Scope::Lane::kStore, 0, WithValue(work), [wake](bool /*done*/) { wake(); },
@@ -287,7 +287,10 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
   if (has_copy && !is_committed) co_await delete_parts(kWaitingAnswerSeconds);
   if (tells && !is_committed) Close(ending);
   // This comes first, since the history may need the room.
-  const bool is_freed = co_await CleanUp(FreeRoom, plan);
+  const auto free_room = [ending](Store& store, const Plan& ended, Pool& pool) {
+    FreeRoom(store, ended, pool, ending);
+  };
+  const bool is_freed = co_await CleanUp(free_room, plan);
   // Until the stored history has the job, only its place in the store's queue shows it to the next leader.
   if (!alone_ && is_freed) {
     co_await scope_.Expect([this](const auto& wake) {
@@ -304,7 +307,8 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
 
 // If a step fails, the job is still in the store's queue, and whoever finds it there ends it again. Without a
 // cluster nobody may, so a mount gets a few tries, as a bucket does within each call.
-Future<bool> JobQueue::CleanUp(void (*step)(Store&, const Plan&, Pool&), std::shared_ptr<const Plan> plan) {
+Future<bool> JobQueue::CleanUp(std::function<void(Store&, const Plan&, Pool&)> step,
+                               std::shared_ptr<const Plan> plan) {
   const auto work = [=, &store = runtime_.store(), &pool = runtime_.store_pool()] {
     step(store, *plan, pool);
   };

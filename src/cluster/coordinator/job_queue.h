@@ -86,7 +86,8 @@ class JobQueue {
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
   // An ending that `may_be_told` already, by an earlier leader, is not held back for the clean-up.
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told);
-  Future<bool> CleanUp(void (*step)(Store&, const Plan&, Pool&), std::shared_ptr<const Plan> plan);
+  Future<bool> CleanUp(std::function<void(Store&, const Plan&, Pool&)> step,
+                       std::shared_ptr<const Plan> plan);
   Detached SweepLateWrites(std::string job_id);
   // Whether a cancel should no longer wait for the output.
   bool GivesUp(const QueuedJob& job) const;

@@ -43,6 +43,24 @@ def test_a_local_job_fails_only_if_it_has_changed_no_row(nearjoin, small_tables,
         assert set(pool.map(ending, LOOKS)) - {(False, 50)} == {(True, 100)}
 
 
+MOMENTS = {
+    "once": [[look] for look in range(20, 50)],
+    "twice": [[look, look + 5] for look in range(24, 36)],
+}
+
+
+@pytest.mark.parametrize("when", MOMENTS)
+def test_a_clean_up_keeps_the_result_if_its_share_is_away(nearjoin, small_tables, tmp_path, when):
+    library = defects.leaving_share(tmp_path) | {"COUNTS_DELETES": "1"}
+    for looks in MOMENTS[when]:
+        (share := tmp_path / f"share-{looks[0]}").mkdir()
+        leaves, returns = (",".join(str(look + later) for look in looks) for later in (0, 1))
+        env = library | {"SHARE": str(share), "LEAVES": leaves, "RETURNS": returns}
+        join = ["join", *small_tables, "-k", 1, "--out", share / "table", "--threads", 1]
+        nearjoin.run(*join, env=env, launcher=defects.OWN_MOUNTS)
+        assert len(read_rows(share / "table")) == 50
+
+
 def test_a_job_does_not_end_on_a_bare_state_folder(nearjoin, start_cluster, small_tables, tmp_path):
     cluster = start_cluster(1, "--threads", 1, "--standbys", 0)
     cluster.kill(cluster.workers[0])
