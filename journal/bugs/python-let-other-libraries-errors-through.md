@@ -7,7 +7,7 @@
 
 **Cause.** Errors were turned into ours at single calls, and some calls had been left out.
 
-**Fix.** The one guard around a table's hand-over takes `OSError` and the errors of DuckDB and deltalake too, and two of the single guards are
+**Fix.** The one guard around a table's hand-over takes `OSError` and the errors of DuckDB and deltalake too, and DuckDB's own guard is
 gone. A full disk is an `UnavailableError`, and a folder that cannot be made is a `UsageError`.
 
 **Tests.** `test_a_table_whose_files_are_gone_is_bad_input`, `test_a_relation_whose_query_fails_is_bad_input`, `test_a_missing_one_is_refused`

@@ -202,6 +202,10 @@ def _reading(name: str) -> Iterator[None]:
         raise InputError(f"{name} cannot be read: {'; '.join(map(str, error.args))}") from error
     except OSError as error:
         raise store_error(f"hand over {name}", error) from error
+    except RuntimeError as error:
+        if isinstance(error.__cause__, KeyboardInterrupt):  # DuckDB wraps it.
+            raise KeyboardInterrupt from error
+        raise
 
 
 def _query_errors() -> list[type[Exception]]:

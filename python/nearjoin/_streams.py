@@ -139,6 +139,8 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     except pa.ArrowInvalid:  # It is one column, and no table.
         vectors = pa.table({"vector": pa.chunked_array(table)})
         return _in_pieces(vectors.schema, vectors.to_batches())
+    except OSError as error:
+        raise ValueError(*error.args) from error
     except AssertionError:
         if not is_spark(table):
             raise

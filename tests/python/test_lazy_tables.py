@@ -14,6 +14,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from harness import TIMEOUT_SECONDS
 from iceberg_tables import new_table
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
@@ -168,6 +169,28 @@ def test_a_relation_whose_query_fails_is_bad_input():
     base = duckdb.connect().sql("SELECT error('no prices')::INT AS id, [1.0, 0.0] AS vector")
     with pytest.raises(nearjoin.InputError, match="no prices"):
         nearjoin.join([[1.0, 0.0]], base)
+
+
+INTERRUPTED_QUERY = """
+import os, signal, threading, time, duckdb, pytest, nearjoin
+
+def interrupt_once_it_computes():
+    start = time.process_time()
+    while time.process_time() < start + 2:
+        time.sleep(0.05)
+    os.kill(os.getpid(), signal.SIGINT)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+query = "SELECT max(hash(i)) AS id, [1.0]::FLOAT[] AS vector FROM range(10000000000000) AS t(i)"
+base = duckdb.connect(config={"threads": 1}).sql(query)
+threading.Thread(target=interrupt_once_it_computes).start()
+with pytest.raises(KeyboardInterrupt):
+    nearjoin.join([[1.0]], base)
+"""
+
+
+def test_ctrl_c_in_a_relations_query_stays_an_interrupt():
+    subprocess.run([sys.executable, "-c", INTERRUPTED_QUERY], check=True, timeout=TIMEOUT_SECONDS)
 
 
 def test_only_join_takes_tables_in_memory(tmp_path):
