@@ -14,3 +14,7 @@
 
 **Left.** The SDK finds no `default` profile in a file with colons, and nothing names one, so that still counts as no source.
 `tests/known_issues/test_default_profile.py` shows it.
+
+**An independent test of that fix** showed that a `credential_process` in the credentials file did not count as named, and lost to upper-case keys in the config file. Both files now
+count for each setting: see `test_nothing_stands_in_for_a_process_in_the_credentials_file` and `test_such_a_process_comes_before_the_config_files_keys`. Keys with colons are
+still passed over if the config file has a section for their profile.

@@ -21,19 +21,21 @@ bool Is(const Aws::Auth::AWSCredentialsProvider& source) {
   return dynamic_cast<const Source*>(&source) != nullptr;
 }
 
+bool HasSetting(const std::string& profile, const char* name) {
+  return !Aws::Config::GetCachedCredentialsProfile(profile).GetValue(name).empty() ||
+         !Aws::Config::GetCachedConfigValue(profile, name).empty();
+}
+
 // A profile that has a key, or that cannot be found, leaves the choice to no later source.
 bool IsMeantToGiveKeys(const std::string& profile) {
   if (!Aws::Config::HasCachedConfigProfile(profile) && !Aws::Config::HasCachedCredentialsProfile(profile))
     return profile != "default";
-  return !Aws::Config::GetCachedCredentialsProfile(profile).GetValue("aws_access_key_id").empty() ||
-         !Aws::Config::GetCachedConfigValue(profile, "aws_access_key_id").empty();
+  return HasSetting(profile, "aws_access_key_id");
 }
 
 bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const std::string& profile) {
   const auto variable = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
-  const auto setting = [&](const char* name) {
-    return !Aws::Config::GetCachedConfigValue(profile, name).empty();
-  };
+  const auto setting = [&](const char* name) { return HasSetting(profile, name); };
   if (Is<Aws::Auth::ProfileCredentialsProvider>(source))
     return setting("credential_process") || setting("source_profile") || setting("credential_source");
   if (Is<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(source))
@@ -60,11 +62,6 @@ Aws::Auth::AWSCredentials KeysInUpperCase(const std::string& profile) {
   return {};
 }
 
-bool HasRole(const std::string& profile) {
-  return !Aws::Config::GetCachedCredentialsProfile(profile).GetRoleArn().empty() ||
-         !Aws::Config::GetCachedConfigProfile(profile).GetRoleArn().empty();
-}
-
 }  // namespace
 
 std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& settings) {
@@ -89,7 +86,7 @@ S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
     if (!Is<Aws::Auth::ProfileCredentialsProvider>(*source)) continue;
     // They come before any keys that the SDK finds in the profile, but not before its role.
     sources_.insert(
-        sources_.end() - (HasRole(config.profileName) ? 0 : 1),
+        sources_.end() - (HasSetting(config.profileName, "role_arn") ? 0 : 1),
         std::make_shared<Aws::Auth::SimpleAWSCredentialsProvider>(KeysInUpperCase(config.profileName)));
     names_a_source_ = IsMeantToGiveKeys(Aws::Auth::GetConfigProfileName());
     if (names_a_source_) break;

@@ -90,6 +90,24 @@ def test_a_failure_does_not_change_the_identity(
     assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
 
 
+def in_the_credentials_file(env, config):
+    return env | {"AWS_SHARED_CREDENTIALS_FILE": env["AWS_CONFIG_FILE"], "AWS_CONFIG_FILE": str(config)}
+
+
+def test_nothing_stands_in_for_a_process_in_the_credentials_file(
+    nearjoin, minio, join, tmp_path, another_identity
+):
+    env = in_the_credentials_file(keys_from_a_process(minio, tmp_path, 1, 6), os.devnull)
+    nearjoin.run(*join, env=env | another_identity)
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+
+
+def test_such_a_process_comes_before_the_config_files_keys(nearjoin, minio, join, tmp_path):
+    (config := tmp_path / "other").write_text("[default]\nAWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=a\n")
+    nearjoin.run(*join, env=in_the_credentials_file(keys_from_a_process(minio, tmp_path, 0, 0), config))
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+
+
 def test_a_source_that_stays_away_is_named(nearjoin, minio, bucket, tmp_path):
     env = keys_from_a_process(minio, tmp_path, 1, 10**9)
     refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
