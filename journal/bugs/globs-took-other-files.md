@@ -14,6 +14,17 @@ We did not escape the working folder in the recorded path. Plans, indexes and gu
 
 **Cost.** One more look at a local glob's first wildcard. A name with `?` or `[` is refused if it has over 63 different letters beyond ASCII.
 
-**Where it still differs from bash.** Classes such as `[[:alpha:]]` hold only ASCII. `t/*/b/../x` is `t/*/x`. A final slash after a name with brackets
-alone is dropped, since that may be a Delta table which the client cannot see.
-`tests/known_issues/test_unusual_globs.py` shows all three.
+**An independent test of that fix** found the first two rows below, and we found the others.
+
+| How it showed | Fix |
+|---|---|
+| `--base 't/*/' --out t/res` was accepted, and spoilt its input. So was `t/*/*` | The guard matches the glob against a part's path too |
+| On S3, `size=?/` took `size=M` beside the folder of that very name | It is refused, since it has two meanings |
+| `t/*/b/../x` counted as `t/*/x` | It is refused |
+| `[[:alpha:]]` left out `ö` | It is refused at such a name, since a shell's answer depends on its locale |
+
+That test also showed that a job from before the upgrade keeps its files, and that its retry with `t/*/` has other options. The glob's meaning has changed, so both stay, and the
+changelog has the step.
+
+**Still open.** A final slash after a name with brackets alone is dropped. Adding `/*` would break a Delta table such as `s3://b/run[1]/`, which the client cannot see. A cure
+needs the slash in the recorded path, and so a new format. `test_a_final_slash_after_brackets_asks_for_folders` is expected to fail.

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "store/url.h"
+#include "table/listing/wildcards.h"
 
 namespace nearjoin {
 namespace {
@@ -79,6 +80,11 @@ CLI::Validator RecordedUrl() {
 
 CLI::Validator InputUrl() {
   return {[](std::string& path) {
+            for (size_t up = path.find("/.."); up != std::string::npos; up = path.find("/..", up + 1)) {
+              const bool is_step = up > 0 && (up + 3 == path.size() || path[up + 3] == '/');
+              if (is_step && table::GlobRoot(NormalizeUrl(path.substr(0, up)) + "/"))
+                return std::format("'{}' has .. after a wildcard", path);
+            }
             const bool wants_folders = path.ends_with('/');
             std::string problem = RecordedUrl()(path);
             const bool ends_in_pattern = path.find_first_of("*?", path.rfind('/')) != std::string::npos;

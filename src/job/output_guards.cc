@@ -4,6 +4,7 @@
 #include <format>
 #include <set>
 
+#include "delta/layout.h"
 #include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
@@ -61,6 +62,11 @@ void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& input
 
   std::set<std::string> spellings{spec.out()};
   for (const std::string& way : ways) spellings.insert(SpellThrough(way, spec.out()).value_or(spec.out()));
+  // A glob may match a table's files, though not its folder.
+  if (!spec.single_file()) {
+    for (const std::string& table : std::vector(spellings.begin(), spellings.end()))
+      spellings.insert(std::format("{}/{}/part.pq", table, delta::DataFolder("job")));
+  }
   for (const std::string& path : paths) {
     if (std::ranges::any_of(spellings, std::bind_front(table::WouldTakeIn, path))) Refuse(spec, path);
   }

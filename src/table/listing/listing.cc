@@ -139,6 +139,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
       found.files.push_back(object);
     }
   }
+  RequireOneMeaning(url, found.files);
   RequireNoManagedFiles(url, objects, found.files);
   DropFilesBesideSavedDatasets(store, found.files, pool);
   if (pattern.empty() && !is_finished) RequireFirstBatch(store, url, objects, found.files);

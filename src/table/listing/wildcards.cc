@@ -1,5 +1,7 @@
 #include "table/listing/wildcards.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -48,10 +50,23 @@ bool MatchesItself(std::string_view name) {
   return name.find_first_of("*?") != std::string_view::npos && MatchesBytes(name, name);
 }
 
+bool HasClassOfLocale(std::string_view pattern) {
+  return absl::StrContains(absl::StrReplaceAll(pattern, {{"[:digit:]", ""}, {"[:xdigit:]", ""}}), "[:");
+}
+
+Error TwoMeanings(const std::string& folder, std::string_view match, const std::string& hint) {
+  return {ErrorKind::kInput, std::format("{} is both a folder and a pattern that matches {}", folder, match),
+          hint};
+}
+
 }  // namespace
 
 bool MatchesName(std::string_view pattern, std::string_view name) {
   if (pattern.find_first_of("?[") == std::string_view::npos) return MatchesBytes(pattern, name);
+  if (HasClassOfLocale(pattern) && !std::ranges::all_of(LettersOf(name), IsAscii)) {
+    throw Error(ErrorKind::kUsage, std::format("whether {} matches {} depends on the locale", pattern, name),
+                "list the letters in the brackets");
+  }
   std::set<std::string_view> known;
   std::ranges::remove_copy_if(LettersOf(pattern), std::inserter(known, known.end()), IsAscii);
   if (2 * known.size() >= kAsciiLetters) {
@@ -80,11 +95,18 @@ void RequireOneMeaning(Store& store, const std::string& root) {
     const std::string above = FolderOf(folder);
     for (const std::string& name : store.ListNamesAnywhere(above)) {
       if (name == own || !MatchesName(own, name) || !IsFolder(std::format("{}/{}", above, name))) continue;
-      throw Error(ErrorKind::kInput,
-                  std::format("{} is both a folder and a pattern that matches {}", folder, name),
-                  "rename that folder, or name the files without a glob");
+      throw TwoMeanings(folder, name, "rename that folder, or name the files without a glob");
     }
   }
+}
+
+void RequireOneMeaning(const std::string& glob, std::span<const ObjectInfo> matches) {
+  if (!IsS3(glob) || NameOf(glob) != "*") return;
+  const std::string folder = FolderOf(glob);
+  const auto is_within = [&](const ObjectInfo& file) { return IsWithin(file.url, folder); };
+  const auto other = std::ranges::find_if_not(matches, is_within);
+  if (other != matches.end() && std::ranges::any_of(matches, is_within))
+    throw TwoMeanings(folder, other->url, "for that folder alone, end the path with its name and no slash");
 }
 
 }  // namespace nearjoin::table

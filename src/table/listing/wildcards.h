@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,5 +19,7 @@ std::optional<std::string> GlobRoot(const std::string& url);
 
 // Throws kInput if a name in that root, as a pattern, would match both its folder and another.
 void RequireOneMeaning(Store& store, const std::string& root);
+// The same for a bucket's folder before a final /*, which the glob's `matches` show.
+void RequireOneMeaning(const std::string& glob, std::span<const ObjectInfo> matches);
 
 }  // namespace nearjoin::table

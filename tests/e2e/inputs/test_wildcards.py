@@ -2,7 +2,8 @@
 
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT
+from harness import INPUT, USAGE
+from minio import Minio
 from oracle import make_table, read_rows
 
 
@@ -24,10 +25,10 @@ def write(tmp_path, monkeypatch):
 def join(nearjoin, tmp_path):
     """Gives the files that were read, or with a `code` the refusal."""
 
-    def run(base, code=0):
+    def run(base, code=0, env=None):
         out = tmp_path / "out.parquet"
         done = nearjoin.run(
-            "join", "--queries", tmp_path / "queries", "--base", base, "--out", out, code=code
+            "join", "--queries", tmp_path / "queries", "--base", base, "--out", out, code=code, env=env
         )
         return done.stderr if code else {row[2] for row in read_rows(out)}
 
@@ -78,3 +79,49 @@ def test_a_final_slash_asks_for_folders(write, join):
     write("t/file", "t/a/x", "t/b/c/x")
     assert join("t/*/") == {"t/a/x", "t/b/c/x"}
     assert join("t/*") == join("t/**/") == join("t/") == {"t/file", "t/a/x", "t/b/c/x"}
+
+
+@pytest.mark.parametrize("base", ["t/*/", "t/*/*", "t/*/*/*", "t/**/*.pq"])
+def test_a_table_whose_files_a_glob_would_match_is_no_output(nearjoin, write, tmp_path, base):
+    write("t/a/b/x.pq")
+    refusal = nearjoin.run("join", "--queries", "queries", "--base", base, "--out", "t/out", code=USAGE)
+    assert "is within the input" in refusal.stderr
+    assert not (tmp_path / "t/out").exists()
+
+
+@pytest.mark.usefixtures("write")
+def test_a_prefix_that_matches_itself_and_another_is_refused(join, tmp_path):
+    with Minio(tmp_path / "minio") as minio:
+        bucket = minio.new_bucket()
+
+        def put(name):
+            path = f"{bucket.removeprefix('s3://')}/{name}/x"
+            pq.write_table(make_table([(1.0,)], [name]), path, filesystem=minio.filesystem)
+
+        put("size=?")
+        assert join(f"{bucket}/size=?/", env=minio.env) == {"size=?"}
+        put("size=M")
+        assert "both a folder and a pattern" in join(f"{bucket}/size=?/", code=INPUT, env=minio.env)
+        assert join(f"{bucket}/size=?", env=minio.env) == {"size=?"}
+        assert join(f"{bucket}/size=*/", env=minio.env) == {"size=?", "size=M"}
+
+
+def test_a_step_back_from_a_wildcard_is_refused(write, join, monkeypatch):
+    write("t/1/x", "t/1/b/y", "t/2/x", "run[1]/x")
+    assert "after a wildcard" in join("t/*/b/../x", code=USAGE)
+    assert "after a wildcard" in join(
+        "s3://bucket/*/../x",
+        code=USAGE,
+        env={"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_REGION": "us-east-1"},
+    )
+    assert join("run[1]/../t/*/x") == {"t/1/x", "t/2/x"}
+    monkeypatch.chdir("run[1]")
+    assert join("../t/*/x") == {"t/1/x", "t/2/x"}
+
+
+def test_a_class_is_refused_where_the_locale_would_decide(write, join):
+    write("t/a", "t/1")
+    assert join("t/[[:alpha:]]") == {"t/a"}
+    write("t/ö")
+    assert "depends on the locale" in join("t/[[:alpha:]]", code=USAGE)
+    assert join("t/[[:digit:]]") == {"t/1"}
