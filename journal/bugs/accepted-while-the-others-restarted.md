@@ -20,3 +20,6 @@ With no standby to ask either, silence counted as consent.
 |---|---|
 | Accept nothing without a second opinion | A launcher could not queue the job that brings its workers while a standby is down |
 | Let a standby write the marker again | It cannot tell a marker on another machine's disk from a deleted output, which must fail the job |
+
+**That wait caused a bug,** which a run of all tests on a busy machine found. A client asked only every 2 s whether the leader was at work, so one with `--patience 2` gave up on a job
+that was then accepted. With `--min-workers` and so little patience, it now asks four times a second. The test is `test_a_client_bears_with_a_leader_that_awaits_lost_workers`.

@@ -43,6 +43,10 @@ class Client::Caller : public Node {
   void Start() override {
     runtime_.After(kClockSeconds, [this] {
       waited_ += kClockSeconds;
+      // A leader may hold a submit while it awaits workers, and must be heard before patience runs out.
+      if (!outcome_ && request_.submit().min_workers() > 0 && Patience() <= kSilenceSeconds + kClockSeconds) {
+        for (const Address& coordinator : options_.coordinators) Ping(coordinator);
+      }
       Start();
     });
   }

@@ -191,6 +191,12 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
     if (!tries.inputs_are_gone) throw Error(*doubt);
     winner = co_await forestall();
   }
+  // A cancel may have taken the id meanwhile.
+  if (!winner && queue_.Knows(submission.job_id)) {
+    winner = co_await scope_.Try([&store = runtime_.store(), submission] {
+      return Readmit(store, submission.state_url, submission.job_id);
+    });
+  }
   if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
   NoteForestalled(*winner);
   co_return std::move(*winner);

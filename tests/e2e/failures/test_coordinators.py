@@ -3,16 +3,19 @@
 Every path goes through HERE, so a node that starts in an empty folder is like one that lacks its mounts.
 """
 
+import itertools
 import shutil
 import signal
+import threading
 import time
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from harness import CANCELLED, INPUT, INTERRUPTED, SUPERSEDED, UNAVAILABLE, USAGE, wait_until
+from harness import CANCELLED, INPUT, INTERRUPTED, SUPERSEDED, TIMEOUT_SECONDS, UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import brute_force, make_table, read_rows
+from s3_front import s3_front
 
 HERE = "/proc/self/cwd"
 ROWS = make_table(np.random.default_rng(1).normal(size=(200, 8)))
@@ -179,6 +182,42 @@ def test_a_job_that_no_coordinator_can_admit_is_refused_by_the_same_leader(nearj
 
 def waiting_jobs(cluster):
     return [job["activity"] for job in cluster.status()["jobs"] if job["state"] == "queued"]
+
+
+def test_a_client_bears_with_a_leader_that_awaits_lost_workers(nearjoin, cluster, join):
+    cluster.kill(next(node for node in cluster.coordinators if node is not cluster.leader()))
+    cluster.kill(cluster.workers[0])
+    wait_until(lambda: not cluster.status()["workers"][0]["alive"])
+    nearjoin.run(*join, "--min-workers", 1, "--patience", 2, "--detach")
+    assert len(waiting_jobs(cluster)) == 1
+
+
+def test_a_job_that_is_cancelled_before_its_refusal_has_one_outcome(nearjoin, start_cluster, tmp_path):
+    is_asked, is_cancelled, passes = threading.Event(), threading.Event(), threading.Semaphore(0)
+
+    def hold(exchange):
+        if not passes.acquire(blocking=False):
+            is_asked.set()
+            is_cancelled.wait(TIMEOUT_SECONDS)
+        exchange.pass_on()
+
+    with Minio(tmp_path / "minio") as minio, s3_front(minio, hold) as env:
+        cluster, rows = start_cluster(1, env=env), f"{minio.new_bucket()}/rows.parquet"
+        pq.write_table(ROWS, rows.removeprefix("s3://"), filesystem=minio.filesystem)
+        tables = ["--queries", rows, "--base", rows, "--id-column", "missing", "--out", tmp_path / "out"]
+        for calls in itertools.count(1):  # The cancel comes during each of the leader's calls in turn.
+            is_asked.clear()
+            is_cancelled.clear()
+            passes.release(calls)
+            client = nearjoin.start("join", *tables, "--job-id", f"job{calls}", "--cluster", cluster.file)
+            wait_until(lambda client=client: is_asked.is_set() or client.poll() is not None)
+            if not is_asked.is_set():
+                break
+            nearjoin.run("cancel", f"job{calls}", "--cluster", cluster.file)
+            is_cancelled.set()
+            assert client.wait(TIMEOUT_SECONDS) == CANCELLED
+    assert calls > 1
+    assert client.returncode == INPUT
 
 
 def test_a_job_waits_for_its_workers_beyond_its_patience(nearjoin, cluster, join):
