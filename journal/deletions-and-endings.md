@@ -4,7 +4,7 @@ Any call may land late, so a deletion is safe only if its name is never needed a
 
 | Deletion | Proof |
 |---|---|
-| A table's old files (`delta::Clean`) | No retained or queued version names them, by a log that is read again after they are announced. [Unknown readers](bugs/clean-missed-queued-readers.md) have only the retention |
+| A table's old files (`delta::Clean`) | No retained or queued version names them, by a log that is read again after they are announced. [Unknown readers](bugs/clean-missed-queued-readers.md) have only the retention. A job's ending counts once the log [has the version that it pinned](bugs/half-restored-table-lost-files.md) |
 | A job's unused parts (`DeleteLeftovers`) | The names are its run's. Its marker goes first, and the log shows no version and no open attempt |
 | Lists of doomed files | They are named by content, and all their files are gone |
 | A `.parquet` output's parts and marker | The names are its run's, which has ended or has no open attempt. The file refers to none |

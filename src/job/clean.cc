@@ -119,8 +119,8 @@ class Records {
     const auto ending = ledger_.ReadEnding(*plan);
     if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
     if (!ending && !given_up_.contains(run_id)) return std::nullopt;
-    return std::ranges::any_of(files, delta::ShowsLeftovers) ? -1
-                                                             : std::max<int64_t>(plan->pinned_version(), 0);
+    return std::max<int64_t>(plan->pinned_version(),
+                             std::ranges::any_of(files, delta::ShowsLeftovers) ? -1 : 0);
   }
 
   // Or was cancelled, or given up.
@@ -195,6 +195,7 @@ class Records {
         !outcome || outcome->status().state() == JobStatus::COMMITTED) {
       // Without its marker, the job may have ended long ago.
       if (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
+      if (AwaitsLog(store_, *plan)) return false;
       Outcome proposal;
       *proposal.mutable_status() = Cancelled(*plan);
       if (!request_.dry_run) ledger_.Decide(proposal);

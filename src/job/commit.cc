@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <format>
 
+#include "delta/layout.h"
 #include "index/index_format.h"
 #include "job/commit_steps.h"
 #include "job/empty_input.h"
@@ -423,6 +424,14 @@ Error UnseenOutputError(const Plan& plan) {
       "give every node the same output folder, and do not delete it while a job runs"};
 }
 
+bool AwaitsLog(Store& store, const Plan& plan) {
+  if (plan.spec().single_file() || plan.spec().has_iceberg() || plan.pinned_version() < 0) return false;
+  const std::string pinned = std::format("{:020}", plan.pinned_version());
+  const auto reaches_it = [&](const std::string& name) { return name.starts_with('0') && name >= pinned; };
+  const std::string log = std::format("{}/{}", plan.spec().out(), delta::kLogFolder);
+  return std::ranges::none_of(store.ListNames(log), reaches_it) && SeesOutput(store, plan);
+}
+
 void RequireOnShare(Store& store, const Plan& plan, const std::function<bool()>& is_there) {
   if (!SeesOutput(store, plan)) throw UnseenOutputError(plan);
   if (IsS3(plan.spec().out()) || is_there()) return;
@@ -445,6 +454,15 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   // Only a job that was found in its output has a version already. It has no parts to decide on.
   if (proposal.status().state() == JobStatus::COMMITTED && proposal.status().report().has_version())
     return proposal.status();
+  bool awaits_log = false;
+  FaultOf([&] { awaits_log = Origin(store, plan).has_copied_records() && AwaitsLog(store, plan); },
+          options.gives_up);
+  if (awaits_log) {
+    return Waiting(proposal.status(),
+                   Error(ErrorKind::kInput,
+                         std::format("the log of {} lacks version {}; restore it, or delete the whole table",
+                                     plan.spec().out(), plan.pinned_version())));
+  }
   return Committer(store, plan, proposal, options, store_pool).Run();
 }
 

@@ -24,6 +24,9 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
 // the job nor commit it.
 bool SeesOutput(Store& store, const Plan& plan);
 Error UnseenOutputError(const Plan& plan);
+// Whether the job's table has its marker, but not the version that it pinned, as in the middle of a restore.
+// The rest of the log may then show the job as committed.
+bool AwaitsLog(Store& store, const Plan& plan);
 // After the write that publishes a job, which went to this node's own disk if the share was away just then.
 // Throws unless the marker is in sight, and `is_there` holds after that.
 void RequireOnShare(Store& store, const Plan& plan, const std::function<bool()>& is_there);

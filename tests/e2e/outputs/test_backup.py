@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import defects
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -122,6 +123,109 @@ def test_a_job_that_commits_during_the_backup_goes_on_after_the_restore(
     start(own_cluster)
     nearjoin.run("wait", "night-2", "--cluster", own_cluster.file)
     assert nearjoin.json("digest", "nights")["digest"] == digest
+
+
+def back_up_around(commit):
+    """The backup has the job as unfinished in its records and its folder, and as committed in the log."""
+    steps = BACK_UP.strip().splitlines()
+    shell("\n".join(steps[:-2]))
+    commit()
+    shell("\n".join(steps[-2:]))
+
+
+def restore_all_but_the_log():
+    shutil.copytree("backup/nights", "nights", ignore=shutil.ignore_patterns("_delta_log"))
+
+
+def restore_the_log():
+    Path("backup/nights/_delta_log").rename("nights/_delta_log")
+
+
+@pytest.fixture
+def restored_records(nearjoin, own_cluster, night, tmp_path):
+    """They lack the second night's commit. The nodes are down, and the table is gone."""
+    nearjoin.run(*night(1))
+    wait_for_empty_queue(tmp_path)
+    own_cluster.kill(*own_cluster.workers)
+    nearjoin.run(*night(2), "--detach", "--min-workers", 1)
+    wait_until(lambda: any(tmp_path.glob("state/jobs/night-2/attempts/origin-*")))
+    own_cluster.kill(*own_cluster.coordinators)
+
+    def commit():
+        start(own_cluster)
+        nearjoin.run("wait", "night-2", "--cluster", own_cluster.file)
+        wait_for_empty_queue(tmp_path)
+
+    back_up_around(commit)
+    stop(own_cluster)
+    for folder in "state", "nights":
+        shutil.rmtree(folder)
+    shell(RESTORE_STATE)
+
+
+@pytest.mark.usefixtures("restored_records")
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_restored_job_waits_for_its_log(nearjoin, own_cluster, is_cancelled):
+    job = ["night-2", "--cluster", own_cluster.file]
+    restore_all_but_the_log()
+    for node in own_cluster.coordinators if is_cancelled else own_cluster.nodes:
+        own_cluster.restart(node)
+    if is_cancelled:
+        nearjoin.start("cancel", *job)
+
+    def waits_for_the_log():
+        status = nearjoin.json("status", *job)
+        assert status["state"] in ("queued", "running")
+        return "lacks version 0" in (status.get("store_fault") or "")
+
+    wait_until(waits_for_the_log)
+    restore_the_log()
+    assert nearjoin.json("wait", *job)["version"] == 1
+    assert DeltaTable("nights").to_pyarrow_table().num_rows == 2 * 50 * 20
+
+
+@pytest.mark.usefixtures("restored_records")
+def test_clean_trusts_no_ending_without_the_log(nearjoin, own_cluster, tmp_path):
+    own_cluster.restart(*own_cluster.coordinators)
+    nearjoin.run("cancel", "night-2", "--cluster", own_cluster.file)
+    wait_for_empty_queue(tmp_path)
+    restore_all_but_the_log()
+    nearjoin.run("clean", "--out", "nights", "--state", "state", "--retention", "0s", "--delete")
+    restore_the_log()
+    assert DeltaTable("nights").to_pyarrow_table().num_rows == 2 * 50 * 20
+
+
+def test_clean_gives_up_no_job_without_the_log(nearjoin, small_tables, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "state").mkdir()
+    join = ["join", *small_tables, "--out", "nights", "--job-id"]
+    nearjoin.run(*join, "first", "-k", 1)
+    job = defects.paused_after(nearjoin, "*/plan.json", *join, "second")
+    job.kill()
+    job.wait()
+    back_up_around(lambda: nearjoin.run(*join, "second"))
+    shutil.rmtree("nights")
+
+    restore_all_but_the_log()
+    nearjoin.run("clean", "--out", "nights", "--retention", "0s", "--delete")
+    restore_the_log()
+    assert DeltaTable("nights").to_pyarrow_table().num_rows == 50 * 20
+    assert nearjoin.json(*join, "second")["version"] == 1
+
+
+def test_a_table_is_refused_until_its_restore_is_complete(nearjoin, small_tables, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "state").mkdir()
+    join = ["join", *small_tables, "--out", "nights"]
+    nearjoin.run(*join)
+    shell(BACK_UP)
+    shutil.rmtree("nights")
+    *first_steps, last_step = RESTORE_TABLE.strip().splitlines()
+    shell("\n".join(first_steps))
+    for command in join, ["clean", "--out", "nights", "--delete"]:
+        assert "log-being-restored" in nearjoin.run(*command, code=USAGE).stderr
+    shell(last_step)
+    assert nearjoin.json(*join)["version"] == 1
 
 
 def test_a_restored_index_serves_joins_and_is_refreshed(nearjoin, small_tables, tmp_path, monkeypatch):
