@@ -18,6 +18,8 @@
 #include "join/query_sample.h"
 #include "plan/status.h"
 #include "plan/steps.h"
+#include "store/deadline.h"
+#include "store/file_store.h"
 #include "store/url.h"
 #include "table/snapshot.h"
 
@@ -266,9 +268,11 @@ class Committer {
     const bool is_file = plan_.spec().single_file();
     if (IsS3(plan_.spec().out())) return options_.no_worker_finds_marker && !is_file;
     const std::string& out = plan_.real_out();
-    // In this order, since the share may come back meanwhile.
+    const std::string folder = out.substr(0, out.rfind('/') + 1);
+    const auto has_upload = [out] { return !ListTemporaries(out).empty(); };
+    // In this order, since the share may come back meanwhile, or an upload land.
     return origin.SeesSameShare() && !store_.Stat(JobMarkerUrl(plan_)) && !FindOnShare(plan_, *output_) &&
-           (!is_file || store_.ListNamesAnywhere(out.substr(0, out.rfind('/') + 1)).empty());
+           (!is_file || (!WithDeadline(out, has_upload) && store_.ListNamesAnywhere(folder).empty()));
   }
 
   void UseOutput(const std::function<void()>& call) {

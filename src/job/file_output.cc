@@ -122,7 +122,7 @@ class FileOutput : public Output {
     old.jobs.insert(old.jobs.begin(), Tag());
     old.jobs.resize(std::min(old.jobs.size(), kJobsKept));
     std::vector<std::string> parts;
-    for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
+    for (const Part& part : outcome.parts()) parts.push_back(UrlOf(part));
     auto notes = NotesOf(plan_);
     notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
     notes[kReportKey] = ToJson(status.report());
@@ -169,11 +169,11 @@ class FileOutput : public Output {
 
   void Withdraw(int64_t /*now_us*/) const override {
     // A bare mount point says nothing of what others have written, or can still write.
-    const bool has_lost_notes = KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty();
-    if (has_lost_notes && !store_.Stat(url_)) throw UnseenOutputError(plan_);
+    if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
+      throw UnseenOutputError(plan_);
     // The records still tell of an attempt, but not which version it replaces.
     const bool has_unseen_attempt =
-        has_lost_notes && !Supersedes(ReadFooter()) && !ForbidAttempts(store_, plan_);
+        KeepsRecords() && MayHaveLostNotes() && !Supersedes(ReadFooter()) && !ForbidAttempts(store_, plan_);
     const auto require_settled = [&] {
       if (has_unseen_attempt || HasOpenAttempt())
         throw Error(ErrorKind::kInput, std::format("the job's file may still reach {}", url_));
@@ -208,8 +208,20 @@ class FileOutput : public Output {
            std::min<uint64_t>(plan_.spec().k(), ExpectedMatches(plan_.base()));
   }
 
+  std::string UrlOf(const Part& part) const { return PartRoot(plan_) + "/" + part.path(); }
   std::string Companions() const { return PartRoot(plan_) + "/" + CompanionFolder(plan_); }
   std::string Version() const { return store_.Stat(url_).value_or(ObjectInfo()).version; }
+
+  // Whether there is no note of an attempt, and other files of the job are gone too.
+  bool MayHaveLostNotes() const {
+    if (delta::LatestAttempt(store_.List(Companions())) >= 0) return false;
+    if (!store_.Stat(JobMarkerUrl(plan_))) return true;
+    const Outcome outcome = ledger_.ReadOutcome(plan_).value_or(Outcome());
+    const std::vector<ObjectInfo> files = store_.List(PartRoot(plan_));
+    return std::ranges::any_of(outcome.parts(), [&](const Part& part) {
+      return !std::ranges::binary_search(files, UrlOf(part), {}, &ObjectInfo::url);
+    });
+  }
 
   // As in delta/attempts.h, with the side folder for a table. Each attempt notes the version that it
   // replaces. It may land for as long as the file has that version, unless the store has turned it down.

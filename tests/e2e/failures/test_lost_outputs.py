@@ -60,6 +60,44 @@ def cancel_for_a_while(cluster):
         cancel(cluster).wait(20)
 
 
+def lose_side_files(start_cluster, tables, out, last_write, loss):
+    """The leader dies after that write. A first result loses its side `folder`, a later one its `files`."""
+    cluster, marks = start_cluster(1, *SMALL), out.parents[1]
+    (leader,) = cluster.coordinators
+    if loss == "files":
+        cluster.nearjoin.run("join", *tables, "-k", 1, "--out", out)
+    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, marks))
+    cluster.nearjoin.start("join", *tables, "--out", out, *NIGHT, "--cluster", cluster.file)
+    wait_until((marks / "paused").exists)
+    cluster.kill(leader)
+    only = ["-type", "f"] if loss == "files" else []
+    subprocess.run(["find", out.with_name(f".{out.name}.nearjoin"), *only, "-delete"], check=True)
+    cluster.restart(leader)
+    return cluster
+
+
+@pytest.mark.parametrize("loss", ["folder", "files"])
+def test_a_job_that_lost_its_notes_is_not_cancelled_while_its_file_may_land(
+    start_cluster, small_tables, tmp_path, loss
+):
+    out = tmp_path / "out/file.parquet"
+    cluster = lose_side_files(start_cluster, small_tables, out, "*/attempts/begun-*", loss)
+    cancel_for_a_while(cluster)
+    (upload,) = out.parent.glob(".nearjoin-tmp-*")
+    upload.rename(out)  # As the old leader's call would, if it had only been slow.
+    assert ending_of(cluster)["state"] == "committed"
+
+
+@pytest.mark.parametrize("loss", ["folder", "files"])
+def test_a_job_that_lost_its_notes_before_any_attempt_can_be_cancelled(
+    start_cluster, small_tables, tmp_path, loss
+):
+    out = tmp_path / "out/file.parquet"
+    cluster = lose_side_files(start_cluster, small_tables, out, "*/night/outcome.json", loss)
+    assert cancel(cluster).wait(60) == 0
+    assert status_of(cluster)["state"] == "cancelled"
+
+
 def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
     start_cluster, small_tables, tmp_path, request
 ):

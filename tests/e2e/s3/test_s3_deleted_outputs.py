@@ -1,5 +1,6 @@
 """A `.parquet` output loses files while the upload that replaces it is on its way."""
 
+import re
 import threading
 
 import pytest
@@ -23,10 +24,11 @@ def out(nearjoin, minio, small_tables):
     return url
 
 
-def delete_beside(minio, out, prefix):
+def delete_beside(minio, out, pattern):
     bucket = out.split("/")[2]
-    for each in minio.client.list_objects_v2(Bucket=bucket, Prefix=prefix)["Contents"]:
-        minio.client.delete_object(Bucket=bucket, Key=each["Key"])
+    for each in minio.client.list_objects_v2(Bucket=bucket)["Contents"]:
+        if re.search(pattern, each["Key"]):
+            minio.client.delete_object(Bucket=bucket, Key=each["Key"])
 
 
 def is_last_upload(exchange):
@@ -53,7 +55,11 @@ def test_a_job_whose_upload_found_the_file_gone_can_be_cancelled(
         assert nearjoin.json("status", "night", *cluster)["state"] == "cancelled"
 
 
-@pytest.mark.parametrize("deleted", [".out", ""], ids=["side folder", "all"])
+@pytest.mark.parametrize(
+    "deleted",
+    ["/_data/", "/data/|_writes_version", ".nearjoin/", ""],
+    ids=["notes", "all but the marker", "side folder", "all"],
+)
 def test_a_job_does_not_end_while_its_upload_may_land(
     nearjoin, minio, start_cluster, small_tables, out, deleted
 ):
