@@ -4,7 +4,6 @@
 #include <format>
 #include <set>
 
-#include "delta/layout.h"
 #include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
@@ -64,8 +63,11 @@ void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& input
   for (const std::string& way : ways) spellings.insert(SpellThrough(way, spec.out()).value_or(spec.out()));
   // A glob may match a table's files, though not its folder.
   if (!spec.single_file()) {
+    Plan sample;
+    *sample.mutable_spec() = spec;
+    sample.set_job_id("0123456789abcdef");
     for (const std::string& table : std::vector(spellings.begin(), spellings.end()))
-      spellings.insert(std::format("{}/{}/part.pq", table, delta::DataFolder("job")));
+      spellings.insert(std::format("{}/{}/0000000-{}.pq", table, PartFolder(sample), sample.job_id()));
   }
   for (const std::string& path : paths) {
     if (std::ranges::any_of(spellings, std::bind_front(table::WouldTakeIn, path))) Refuse(spec, path);

@@ -1,11 +1,10 @@
 #include "table/listing/wildcards.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <format>
+#include <regex>
 #include <set>
 #include <vector>
 
@@ -51,7 +50,8 @@ bool MatchesItself(std::string_view name) {
 }
 
 bool HasClassOfLocale(std::string_view pattern) {
-  return absl::StrContains(absl::StrReplaceAll(pattern, {{"[:digit:]", ""}, {"[:xdigit:]", ""}}), "[:");
+  static const std::regex named_class(R"(\[:(?!x?digit)[a-z]{5}:\])");
+  return std::regex_search(pattern.begin(), pattern.end(), named_class);
 }
 
 Error TwoMeanings(const std::string& folder, std::string_view match, const std::string& hint) {
@@ -63,7 +63,7 @@ Error TwoMeanings(const std::string& folder, std::string_view match, const std::
 
 bool MatchesName(std::string_view pattern, std::string_view name) {
   if (pattern.find_first_of("?[") == std::string_view::npos) return MatchesBytes(pattern, name);
-  if (HasClassOfLocale(pattern) && !std::ranges::all_of(LettersOf(name), IsAscii)) {
+  if (!std::ranges::all_of(LettersOf(name), IsAscii) && HasClassOfLocale(pattern)) {
     throw Error(ErrorKind::kUsage, std::format("whether {} matches {} depends on the locale", pattern, name),
                 "list the letters in the brackets");
   }

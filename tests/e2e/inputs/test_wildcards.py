@@ -89,6 +89,13 @@ def test_a_table_whose_files_a_glob_would_match_is_no_output(nearjoin, write, tm
     assert not (tmp_path / "t/out").exists()
 
 
+@pytest.mark.parametrize("base", ["t/**/part*", "t/*/*/j*", "t/**/*.parquet"])
+def test_one_whose_files_it_would_not_match_is(nearjoin, write, base):
+    write("t/eu/2026/jan/part-0.parquet")
+    for _ in range(2):
+        nearjoin.run("join", "--queries", "queries", "--base", base, "--out", "t/out")
+
+
 @pytest.mark.usefixtures("write")
 def test_a_prefix_that_matches_itself_and_another_is_refused(join, tmp_path):
     with Minio(tmp_path / "minio") as minio:
@@ -125,3 +132,4 @@ def test_a_class_is_refused_where_the_locale_would_decide(write, join):
     write("t/ö")
     assert "depends on the locale" in join("t/[[:alpha:]]", code=USAGE)
     assert join("t/[[:digit:]]") == {"t/1"}
+    assert join("t/[:a]") == {"t/a"}
