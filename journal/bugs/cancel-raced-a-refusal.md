@@ -6,8 +6,11 @@
 
 **Cause.** A refusal looked for the job's record only if the output had another draft.
 
-**Fix.** It also does if the leader knows a job with that id by then. A cancel that is still being stored can be missed.
+**Fix.** It also does if the leader knows a job with that id by then.
 
 **Test.** `test_a_job_that_is_cancelled_before_its_refusal_has_one_outcome`.
 
 **Cost.** None.
+
+**Still open.** An independent test saw it in 8 of 61 cancels after the fix, where the first saw 17 of 26. A cancel can still come while the refusal's history is stored.
+`test_a_cancel_at_the_moment_of_a_refusal_leaves_one_outcome` is expected to fail.
