@@ -241,9 +241,10 @@ class Committer {
 
   void Withdraw() {
     const auto fault = FaultOf([&] {
+      const MountWatch mounts;
       Settle(FindOnShare(plan_, *output_));
       if (facts_.is_settled) return;
-      output_->Withdraw(options_.now_us);
+      output_->Withdraw(options_.now_us, mounts);
       Settle(FindOnShare(plan_, *output_));
     });
     const bool is_open = fault && !MayEndWithoutOutput(*fault);

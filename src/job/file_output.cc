@@ -167,7 +167,7 @@ class FileOutput : public Output {
     });
   }
 
-  void Withdraw(int64_t /*now_us*/) const override {
+  void Withdraw(int64_t /*now_us*/, const MountWatch& mounts) const override {
     // A bare mount point says nothing of what others have written, or can still write.
     if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
       throw UnseenOutputError(plan_);
@@ -180,6 +180,7 @@ class FileOutput : public Output {
     };
     // The job keeps its marker, and so its chance, while the matter is open.
     require_settled();
+    mounts.RequireNoChange(url_);
     store_.Delete(JobMarkerUrl(plan_));
     require_settled();
   }

@@ -72,7 +72,7 @@ class IcebergOutput : public Output {
   // Nobody commits an offer unless its job's ending says so.
   bool HasOpenAttempt() const override { return false; }
 
-  void Withdraw(int64_t /*now_us*/) const override {
+  void Withdraw(int64_t /*now_us*/, const MountWatch& /*mounts*/) const override {
     // A bare mount point says nothing of what others can still write.
     if (store_.ListNames(url_).empty()) throw UnseenOutputError(plan_);
     WriteOnce({});
@@ -130,7 +130,7 @@ delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delt
     job.mutable_spec()->clear_partition();
     if (names.size() > 2) *job.mutable_spec()->mutable_partition() = ParsePartition(names[1]);
     const IcebergOutput output(store, job, store_pool);
-    if (!options.dry_run) output.Withdraw(0);
+    if (!options.dry_run) output.Withdraw(0, MountWatch());
     cleaning.deleted.push_back(probe);
     if (!options.dry_run) output.DeleteUnusedParts({});
   }

@@ -9,6 +9,7 @@
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
+#include "store/mount_watch.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -53,7 +54,8 @@ class Output {
   virtual bool HasOpenAttempt() const = 0;
   // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.
   // One file has no way to stop an attempt that is open, until another job replaces it.
-  virtual void Withdraw(int64_t now_us) const = 0;
+  // `mounts` began before the caller last looked for the job, which must have been on the real share.
+  virtual void Withdraw(int64_t now_us, const MountWatch& mounts) const = 0;
   // Of a job that has ended, or a draft. Deletes those files in its folders that no reader can need.
   virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;
   // If not, the job's records are deleted when it ends, and its id may be used again.

@@ -164,7 +164,7 @@ class TableOutput : public Output {
 
   bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunIdOf(plan_)); }
 
-  void Withdraw(int64_t now_us) const override {
+  void Withdraw(int64_t now_us, const MountWatch& mounts) const override {
     // A bare mount point, or a wrong endpoint, says nothing of what others can still write.
     if (!SeesOutput(store_, plan_) &&
         (store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty() ||
@@ -177,6 +177,7 @@ class TableOutput : public Output {
     };
     // The job keeps its marker, and so its chance, while the store refuses to settle the matter.
     close_attempt();
+    mounts.RequireNoChange(url_);
     DeleteUnusedParts({});
     close_attempt();
   }

@@ -92,7 +92,7 @@ TEST_F(CommitTest, AJobFollowsEveryOfferWhateverItsClockAndIsSupersededByNone) {
 
 TEST_F(CommitTest, AWithdrawnJobMakesNoOffer) {
   const Plan plan = Submit("job", kIceberg);
-  OpenOutput(store, plan, pool)->Withdraw(0);
+  OpenOutput(store, plan, pool)->Withdraw(0, MountWatch());
   EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::FAILED);
 }
 

@@ -43,16 +43,3 @@ def test_a_job_without_a_cluster_outlasts_a_moment_without_its_share(
             ["unshare", "-m", *join, share / "out"], env=env | moment, capture_output=True, check=False
         )
         assert job.returncode == 0, job.stderr
-
-
-@pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a process its own mounts")
-@known_issue("a look at a bare mount point passes for one at a log without the job", strict=False)
-def test_a_published_job_does_not_fail_if_its_share_is_away_twice(nearjoin, small_tables, tmp_path, trigger):
-    with setting_up():
-        (share := tmp_path / "share").mkdir()
-        leaves, returns = ("12,14", "13,23") if trigger else ("12", "13")
-        env = defects.leaving_share(tmp_path) | {"SHARE": str(share), "LEAVES": leaves, "RETURNS": returns}
-        join = ["join", *small_tables, "-k", 1, "--out", share / "out", "--threads", 1]
-        job = nearjoin.run(*join, env=env, launcher=defects.OWN_MOUNTS, code=None)
-    is_published = any('"add"' in entry.read_text() for entry in share.glob("out/_delta_log/*.json"))
-    assert (job.returncode == 0) == is_published

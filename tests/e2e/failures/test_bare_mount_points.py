@@ -28,6 +28,22 @@ def test_a_file_is_committed_wherever_its_share_is_away(nearjoin, start_cluster,
     assert {rows(leaves) for leaves in LOOKS[::3]} == {50}
 
 
+def test_a_published_job_does_not_fail_if_its_share_is_away_twice(nearjoin, small_tables, tmp_path):
+    library = defects.leaving_share(tmp_path)
+
+    def is_told_truly(moments):
+        (share := tmp_path / str(moments)).mkdir()
+        env = library | {"SHARE": str(share), "LEAVES": f"12,{moments[0]}", "RETURNS": f"13,{moments[1]}"}
+        join = ["join", *small_tables, "-k", 1, "--out", share / "out", "--threads", 1]
+        job = nearjoin.run(*join, env=env, launcher=defects.OWN_MOUNTS, code=None)
+        is_published = any('"add"' in entry.read_text() for entry in share.glob("out/_delta_log/*.json"))
+        return (job.returncode == 0) == is_published
+
+    moments = [(leaves, leaves + looks) for leaves in (14, 18, 22) for looks in (1, 9, 18, 29)]
+    with ThreadPoolExecutor(4) as pool:
+        assert all(pool.map(is_told_truly, moments))
+
+
 def test_a_local_job_fails_only_if_it_has_changed_no_row(nearjoin, small_tables, tmp_path):
     library = defects.leaving_share(tmp_path)
 
