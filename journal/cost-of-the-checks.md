@@ -59,3 +59,22 @@ also lie the checksums of waiting inputs, freeing scratch on another thread, and
 | APPROX there with k = 100, to S3 | 3.70, 3.74, 3.63 | 4.01, 3.92, 3.85 | 1.06 |
 
 An index is as large as its base, so its build pays the most for the second read.
+
+## All of 0.3.0's fixes
+
+`2475b0b` and `a448d2e4` ran in the same way on an idle host, with no cache, after one untimed round. The digests were equal.
+
+| Job | Seconds before | After | Ratio of medians |
+|---|---|---|---|
+| EXACT | 6.99, 7.23, 7.81 | 7.48, 7.29, 7.26 | 1.01 |
+| APPROX | 1.95, 1.89, 2.05 | 1.88, 1.85, 1.78 | 0.95 |
+| APPROX to one file | 2.05, 1.96, 1.88 | 1.83, 1.87, 1.88 | 0.95 |
+| An index build | 2.86, 2.76, 2.83 | 3.17, 3.12, 3.28 | 1.12 |
+| APPROX through it | 1.71, 1.82, 1.68 | 1.73, 1.70, 1.74 | 1.02 |
+| EXACT on the cluster | 8.03, 7.97, 6.97 | 7.72, 7.81, 8.06 | 0.98 |
+| The same again | 6.28, 5.53, 5.66 | 6.10, 6.10, 5.84 | 1.08 |
+| APPROX there | 2.56, 2.32, 2.49 | 2.42, 2.43, 2.40 | 0.97 |
+| An index build there | 2.00, 1.88, 1.84 | 2.26, 2.22, 2.43 | 1.20 |
+| Through the index there | 1.69, 1.53, 1.49 | 1.47, 1.47, 1.44 | 0.96 |
+
+All ten together took 1.03 times as long, and 1.05 times the CPU. S3 and Python were not timed.

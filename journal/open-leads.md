@@ -6,6 +6,14 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 
+**Clients and inputs**
+
+- With a standby and a `--patience` of 0.5 s or less, a waiting join exits with 4, and wrongly says that no coordinator is leading.
+- A paused local job for a `.parquet` file exits with 3, not 5, after `clean --retention 0s` has removed it.
+- A lasting 5xx on a file that its folder rules out may hold up a job.
+- With 16 to 24 open files allowed on every worker, a job with scratch still waited after 90 s.
+- A Spark frame with an unread interval of months is refused with an empty cause.
+
 **Memory**
 
 - A hung mount leaks threads, and what they hold.

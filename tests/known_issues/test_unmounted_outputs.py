@@ -38,7 +38,7 @@ def test_a_job_without_a_cluster_outlasts_a_moment_without_its_share(
     for look in range(1, 60) if trigger else [10**6]:
         share = tmp_path / f"share{look}"
         share.mkdir()
-        moment = {"SHARE": str(share), "LEAVES": str(look), "RETURNS": str(look + 1)}
+        moment = {"SHARE": str(share), "LEAVES": str(look), "RETURNS": str(look + 5)}
         job = subprocess.run(
             ["unshare", "-m", *join, share / "out"], env=env | moment, capture_output=True, check=False
         )
