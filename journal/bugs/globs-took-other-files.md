@@ -23,7 +23,7 @@ We did not escape the working folder in the recorded path. Plans, indexes and gu
 | `t/*/b/../x` counted as `t/*/x` | It is refused |
 | `[[:alpha:]]` left out `ö` | It is refused at such a name, since a shell's answer depends on its locale |
 
-The guard's first sample path was `data/job/part.pq`. Another test showed that this refused a sound `t/**/part*`, so it now has the form of a result's parts.
+The guard's first sample path was `data/job/part.pq`. Another test showed that this refused a sound `t/**/part*`, and a third that it ignored the job's id. It now has the form of that job's parts, with zeros for the random digits.
 
 The first test also showed that a job from before the upgrade keeps its files, and that its retry with `t/*/` has other options. The glob's meaning has changed, so both stay, and the
 changelog has the step.

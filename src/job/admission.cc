@@ -298,7 +298,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
   const auto [rivals, inputs] = PinEverything(plan, *output, may_defer, submission, store, store_pool);
   const Output::Pinned& of_output = rivals.pinned;
-  RequireOutsideInputs(store, plan.spec(), inputs, store_pool);
+  RequireOutsideInputs(store, plan, inputs, store_pool);
   output->FitResult(plan);
   for (const Plan& earlier : interrupted) {
     if (!IsInterruptedTwin(ledger, earlier, plan)) continue;

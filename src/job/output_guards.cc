@@ -31,7 +31,8 @@ void RequireOutsideState(const Plan& plan) {
     throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
 }
 
-void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
+void RequireOutsideInputs(Store& store, const Plan& plan, const Inputs& inputs, Pool& store_pool) {
+  const JobSpec& spec = plan.spec();
   // Iceberg tables may share a location. Only the client, which has their UUIDs, can tell two apart.
   JobSpec by_place = spec;
   if (spec.has_iceberg()) {
@@ -63,11 +64,11 @@ void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& input
   for (const std::string& way : ways) spellings.insert(SpellThrough(way, spec.out()).value_or(spec.out()));
   // A glob may match a table's files, though not its folder.
   if (!spec.single_file()) {
-    Plan sample;
-    *sample.mutable_spec() = spec;
-    sample.set_job_id("0123456789abcdef");
+    const std::string zeros(16, '0');  // In place of the random digits, so that a retry gets the same answer.
+    Plan sample = plan;
+    sample.mutable_run_id()->replace(plan.run_id().size() - zeros.size(), zeros.size(), zeros);
     for (const std::string& table : std::vector(spellings.begin(), spellings.end()))
-      spellings.insert(std::format("{}/{}/0000000-{}.pq", table, PartFolder(sample), sample.job_id()));
+      spellings.insert(std::format("{}/{}/0000000-{}.pq", table, PartFolder(sample), zeros));
   }
   for (const std::string& path : paths) {
     if (std::ranges::any_of(spellings, std::bind_front(table::WouldTakeIn, path))) Refuse(spec, path);

@@ -96,6 +96,14 @@ def test_one_whose_files_it_would_not_match_is(nearjoin, write, base):
         nearjoin.run("join", "--queries", "queries", "--base", base, "--out", "t/out")
 
 
+@pytest.mark.parametrize(("base", "code"), [("t/*/*/[0-9]*", 0), ("t/**/*-01*", 0), ("t/*/*/night*", USAGE)])
+def test_those_files_lie_under_the_jobs_id(nearjoin, write, base, code):
+    write("t/eu/a/05/2027-01", "t/eu/a/nights/x")
+    nearjoin.run(
+        "join", "--queries", "queries", "--base", base, "--out", "t/out", "--job-id", "night", code=code
+    )
+
+
 @pytest.mark.usefixtures("write")
 def test_a_prefix_that_matches_itself_and_another_is_refused(join, tmp_path):
     with Minio(tmp_path / "minio") as minio:
