@@ -26,7 +26,13 @@ had pinned. A table that is dropped loses the marker too, so the two cases can b
 `test_clean_trusts_no_ending_without_the_log` and `test_clean_gives_up_no_job_without_the_log`.
 `test_a_table_is_refused_until_its_restore_is_complete` checks the manual's steps.
 
-**Still open,** in a restore that departs from the manual (`tests/known_issues/test_half_restored_tables.py`). The
+**An independent test of that fix** found three more things.
+
+- The wait came before a cancel was stored, so the next leader could commit the job. It now comes after, as `test_a_restored_job_waits_for_its_log` checks.
+- A `clean` that was refused had already given up a first job. It now checks the folder first: `test_a_refused_clean_gives_up_no_job`.
+- With copied records, a log that was deleted for good holds up the job and its `cancel`. That stays, since the loss was worse.
+
+**Still open,** on S3 or with a rerun even in the manual's order (`tests/known_issues/test_half_restored_tables.py`). The
 options below were weighed, not built.
 
 - A table's first job pins no version. Without the log, its folder is the same as that of a first job that was killed.

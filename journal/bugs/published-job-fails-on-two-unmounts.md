@@ -11,4 +11,4 @@ The first version threw a passing fault. A job without a cluster then forgot tha
 
 **Test.** `test_a_published_job_does_not_fail_if_its_share_is_away_twice`.
 
-**Cost.** Any mount during a withdrawal delays that job's end by one try.
+**Cost.** Any mount during a withdrawal delays that job's end by one try. In an independent test, a change every 10 ms cost up to 6 s, and one every 0.5 ms over 60 s.

@@ -419,6 +419,9 @@ delta::Cleaning CleanOnce(Store& store, const CleanRequest& request, Pool& store
   if (!request.state_url.empty()) states.emplace_back(store, request, request.state_url, store_pool);
   if (!request.out.empty() && LocalStateUrl(spec) != request.state_url)
     states.emplace_back(store, request, LocalStateUrl(spec), store_pool);
+  // A survey may give jobs up, so a folder that is no table of ours is refused first.
+  if (!request.out.empty() && !spec.single_file() && !IsIcebergFolder(request.out))
+    delta::PinOutput(store, request.out);
   Files working_files;
   for (Records& records : states) std::ranges::move(records.Survey(), std::back_inserter(working_files));
 

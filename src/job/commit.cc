@@ -126,6 +126,16 @@ class Committer {
   JobStatus Run() {
     // A cancel must hold under the next leader too, however long the output is away.
     if (proposal_.status().state() != JobStatus::COMMITTED) Propose(proposal_);
+    bool awaits_log = false;
+    FaultOf([&] { awaits_log = Origin(store_, plan_).has_copied_records() && AwaitsLog(store_, plan_); },
+            options_.gives_up);
+    if (awaits_log) {
+      return Waiting(
+          proposal_.status(),
+          Error(ErrorKind::kInput,
+                std::format("the log of {} lacks version {}; restore it, or delete the whole table",
+                            plan_.spec().out(), plan_.pinned_version())));
+    }
     LookForEnding();
     for (;;) {
       switch (NextStep(facts_)) {
@@ -459,15 +469,6 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   // Only a job that was found in its output has a version already. It has no parts to decide on.
   if (proposal.status().state() == JobStatus::COMMITTED && proposal.status().report().has_version())
     return proposal.status();
-  bool awaits_log = false;
-  FaultOf([&] { awaits_log = Origin(store, plan).has_copied_records() && AwaitsLog(store, plan); },
-          options.gives_up);
-  if (awaits_log) {
-    return Waiting(proposal.status(),
-                   Error(ErrorKind::kInput,
-                         std::format("the log of {} lacks version {}; restore it, or delete the whole table",
-                                     plan.spec().out(), plan.pinned_version())));
-  }
   return Committer(store, plan, proposal, options, store_pool).Run();
 }
 

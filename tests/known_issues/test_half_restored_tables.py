@@ -3,6 +3,7 @@
 import shutil
 
 import defects
+from harness import wait_until
 from open_bugs import NIGHT, job_status, known_issue, setting_up, submit
 
 
@@ -60,3 +61,25 @@ def test_a_cancel_before_the_table_is_back(nearjoin, start_cluster, small_tables
         shutil.copytree(tmp_path / "table", out, dirs_exist_ok=True)
         status = job_status(cluster)
     assert status["state"] == "committed"
+
+
+@known_issue("with copied records, a deleted log looks like one that is still being restored")
+def test_a_job_ends_if_its_log_is_gone_for_good(nearjoin, start_cluster, small_tables, tmp_path, trigger):
+    join, state = ["join", *small_tables, "--out", tmp_path / "out"], tmp_path / "state"
+    settings = ["--threads", 1, "--memory", "1G", "--state", state]
+    with setting_up():
+        nearjoin.run(*join)
+        cluster = start_cluster(1, *settings)
+        submit(cluster, *join, "--min-workers", 2, *NIGHT)
+        wait_until(lambda: any(state.glob("jobs/night/attempts/origin-*")))
+        cluster.down()
+        if trigger:
+            shutil.copytree(state.rename(tmp_path / "records"), state)
+        shutil.rmtree(tmp_path / "out/_delta_log")
+        cluster = start_cluster(1, *settings)
+        cancel = nearjoin.start("cancel", "night", "--cluster", cluster.file)
+        status = ["status", "night", "--cluster", cluster.file, "--json"]
+        wait_until(
+            lambda: cancel.poll() is not None or "lacks version" in nearjoin.run(*status, code=None).stdout
+        )
+    assert cancel.poll() == 0

@@ -179,6 +179,7 @@ def test_a_restored_job_waits_for_its_log(nearjoin, own_cluster, is_cancelled):
         return "lacks version 0" in (status.get("store_fault") or "")
 
     wait_until(waits_for_the_log)
+    assert Path("state/jobs/night-2/outcome.json").exists() == is_cancelled, "a cancel outlasts its leader"
     restore_the_log()
     assert nearjoin.json("wait", *job)["version"] == 1
     assert DeltaTable("nights").to_pyarrow_table().num_rows == 2 * 50 * 20
@@ -211,6 +212,17 @@ def test_clean_gives_up_no_job_without_the_log(nearjoin, small_tables, tmp_path,
     restore_the_log()
     assert DeltaTable("nights").to_pyarrow_table().num_rows == 50 * 20
     assert nearjoin.json(*join, "second")["version"] == 1
+
+
+def test_a_refused_clean_gives_up_no_job(nearjoin, small_tables, tmp_path):
+    join = ["join", *small_tables, "--out", tmp_path / "nights", "--job-id", "first"]
+    job = defects.paused_after(nearjoin, "*/plan.json", *join)
+    job.kill()
+    job.wait()
+    (stray := tmp_path / "nights/log-being-restored").write_text("x")
+    nearjoin.run("clean", "--out", tmp_path / "nights", "--retention", "0s", "--delete", code=USAGE)
+    stray.unlink()
+    assert nearjoin.json(*join)["version"] == 0
 
 
 def test_a_table_is_refused_until_its_restore_is_complete(nearjoin, small_tables, tmp_path, monkeypatch):
