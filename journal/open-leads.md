@@ -6,6 +6,11 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 
+**Checks**
+
+- Seed 43742 fails at `a448d2e4`. By its trace, the judge starts the clients' 30 s while a refused job awaits its retry, and the last job is then sound at 98%.
+- In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
+
 **Clients and inputs**
 
 - With a standby and a `--patience` of 0.5 s or less, a waiting join exits with 4, and wrongly says that no coordinator is leading.

@@ -1,6 +1,8 @@
 """A job that committed during a backup should keep its commit, whatever happens before the log is back."""
 
 import shutil
+import subprocess
+from contextlib import suppress
 
 import defects
 from harness import wait_until
@@ -83,3 +85,25 @@ def test_a_job_ends_if_its_log_is_gone_for_good(nearjoin, start_cluster, small_t
             lambda: cancel.poll() is not None or "lacks version" in nearjoin.run(*status, code=None).stdout
         )
     assert cancel.poll() == 0
+
+
+@known_issue("a job that has computed goes on proposing its result", strict=False)
+def test_a_cancel_is_stored_while_a_computed_job_awaits_its_log(
+    nearjoin, start_cluster, small_tables, tmp_path, trigger
+):
+    join, state = ["join", *small_tables, "--out", tmp_path / "out"], tmp_path / "state"
+    settings = ["--threads", 1, "--memory", "1G", "--state", state]
+    with setting_up():
+        nearjoin.run(*join)
+        cluster = start_cluster(1, *settings)
+        submit(cluster, *join, "--min-workers", 2, *NIGHT)
+        wait_until(lambda: any(state.glob("jobs/night/attempts/origin-*")))
+        cluster.down()
+        shutil.copytree(state.rename(tmp_path / "records"), state)
+        shutil.rmtree(tmp_path / "out/_delta_log")
+        cluster = start_cluster(2 if trigger else 1, *settings)
+        if trigger:
+            wait_until(lambda: "lacks version" in str(cluster.status()))
+        with suppress(subprocess.TimeoutExpired):
+            nearjoin.start("cancel", "night", "--cluster", cluster.file).wait(5)
+    assert (state / "jobs/night/outcome.json").exists()
