@@ -44,7 +44,8 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"Outcome 2", 0x9ea8e44},      {"Ending 2", 0xc8590d7b},        {"History 1", 0xc008d348},
       {"ResultOffer 1", 0x6ef10a61}, {"IndexManifest 5", 0xc915ae53}, {"messages 6", 0xa601ec28},
       {"Plan 7", 0xcb844382},        {"Progress 7", 0x661a4ffb},      {"Leadership 7", 0x22357b93},
-      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},
+      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},      {"Plan 8", 0xcb844382},
+      {"Progress 8", 0x661a4ffb},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x99fb0878},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
