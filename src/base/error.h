@@ -20,8 +20,8 @@ enum class ErrorKind {
 
 class Error : public std::runtime_error {
  public:
-  Error(ErrorKind kind, const std::string& message, std::string hint = {})
-      : std::runtime_error(message), kind_(kind), hint_(std::move(hint)) {}
+  Error(ErrorKind kind, const std::string& message, std::string hint = {}, std::string record = {})
+      : std::runtime_error(message), kind_(kind), hint_(std::move(hint)), record_(std::move(record)) {}
 
   // The system's refusal of memory, a thread or a descriptor becomes kUnavailable, and any other exception
   // an internal error.
@@ -29,6 +29,8 @@ class Error : public std::runtime_error {
 
   ErrorKind kind() const { return kind_; }
   const std::string& hint() const { return hint_; }
+  // The URL of the record that could not be read or written, if the fault is of one.
+  const std::string& record() const { return record_; }
   // Another machine may do better, but the same work would fail here again.
   bool lacks_memory() const { return what() == kLacksMemory; }
 
@@ -39,6 +41,7 @@ class Error : public std::runtime_error {
  private:
   ErrorKind kind_;
   std::string hint_;
+  std::string record_;
 };
 
 // Allocates nothing.

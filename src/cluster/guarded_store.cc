@@ -64,7 +64,7 @@ std::invoke_result_t<Function> GuardedStore::Guard(const std::string& url, Funct
     result.emplace(function());
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
-    failure = error;  // It may be that of the bare mount point.
+    failure.emplace(error.kind(), error.what(), error.hint(), url);  // It may be the bare mount point's.
   }
   Prove();
   if (failure) throw Error(*failure);

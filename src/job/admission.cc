@@ -235,27 +235,25 @@ Admission Forestall(Store& store, const Submission& submission) {
   return TakeId(store, plan, ending);
 }
 
-std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
-                                         OtherTries tries) {
+Forestalling ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
+                             OtherTries tries) {
   const Plan plan = BlankPlan(submission);
   try {
     Plan resolved = plan;
     ResolveOutput(resolved);
-    if (FindOtherDrafts(store, resolved).empty()) return std::nullopt;
+    if (FindOtherDrafts(store, resolved).empty()) return {};
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     // An output that may not be read is itself a reason to refuse, but may hide a draft.
-    if (!tries.are_possible) return std::nullopt;
+    if (!tries.are_possible) return {};
   }
   try {
-    if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) return earlier;
+    if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) return {.winner = std::move(earlier)};
     // If the records can store the failure, a fault of theirs has passed.
-    if (tries.has_namesake ||
-        (refusal.kind() == ErrorKind::kInput &&
-         std::string_view(refusal.what()).find(plan.state_url() + "/") != std::string::npos))
-      throw Error(refusal);
-    if (!tries.inputs_are_gone && FindUnseenInput(store, submission.spec)) throw Error(refusal);
-    return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
+    if (tries.has_namesake || IsWithin(refusal.record(), plan.state_url()) ||
+        (!tries.inputs_are_gone && FindUnseenInput(store, submission.spec)))
+      return {.is_in_doubt = true};
+    return {.winner = TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status())};
   } catch (const Error& error) {
     throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
   }

@@ -71,10 +71,15 @@ struct OtherTries {
       false;  // The workers say so. Otherwise those that a draft has seen may only be unmounted here.
 };
 
+struct Forestalling {
+  std::optional<Admission> winner;  // Empty if there is no draft, and the id stays free.
+  bool is_in_doubt = false;         // The refusal may not hold for that draft, so it cannot be told yet.
+};
+
 // Before a refusal is told. If an earlier try has left a draft, its plan may still land, so this takes the id
-// in the same way, for a job that has failed. Empty if there is no draft, and the id stays free.
-std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
-                                         OtherTries tries = {});
+// in the same way, for a job that has failed.
+Forestalling ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
+                             OtherTries tries = {});
 void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped

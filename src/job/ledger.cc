@@ -98,7 +98,8 @@ std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) 
   const std::string url = JobFile(state_url_, job_id, name);
   if (!(std::string_view(name) == kPlanName ? ReadRequest(job_id, record) : ReadRecord(store_, url, record)))
     return std::nullopt;
-  if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+  if (!UnpackFiles(record))
+    throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url), "", url);
   // The records may have been moved since it was written.
   if constexpr (std::is_same_v<Record, Plan>) record.set_state_url(state_url_);
   return record;

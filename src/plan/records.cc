@@ -36,7 +36,8 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
   if (!json) return false;
   if (IsDamagedJson(*json)) {
     throw DamagedRecord(ErrorKind::kInput,
-                        std::format("the record {} is damaged: it does not match its checksum", url));
+                        std::format("the record {} is damaged: it does not match its checksum", url), "",
+                        url);
   }
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
@@ -52,11 +53,11 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
     AnyRecord any;
     version = version_in(any);
     if (version <= latest)
-      throw DamagedRecord(ErrorKind::kInput, std::format("the record {} is damaged", url));
+      throw DamagedRecord(ErrorKind::kInput, std::format("the record {} is damaged", url), "", url);
   }
   if (version > latest) {
     throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),
-                std::format("this nearjoin reads up to version {}; use the one that wrote it", latest));
+                std::format("this nearjoin reads up to version {}; use the one that wrote it", latest), url);
   }
   return true;
 }

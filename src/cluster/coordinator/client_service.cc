@@ -176,21 +176,15 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
           return ForestallDrafts(store, submission, refusal, tries);
         });
   };
-  std::optional<Admission> winner;
-  std::optional<Error> doubt;
-  try {
-    winner = co_await forestall();
-  } catch (const Error& error) {
-    if (std::string_view(error.what()) != refusal.what()) throw;
-    doubt = error;
-  }
-  if (doubt) {
+  Forestalling found = co_await forestall();
+  if (found.is_in_doubt) {
     Plan request;
     *request.mutable_spec() = submission.spec;
     tries.inputs_are_gone = co_await opinions_.NoWorkerFindsInputs(request).Within(scope_.life());
-    if (!tries.inputs_are_gone) throw Error(*doubt);
-    winner = co_await forestall();
+    if (tries.inputs_are_gone) found = co_await forestall();
   }
+  if (found.is_in_doubt) throw Error(ErrorKind::kUnavailable, refusal.what(), refusal.hint());
+  std::optional<Admission>& winner = found.winner;
   // A cancel may have taken the id meanwhile.
   if (!winner && queue_.Knows(submission.job_id)) {
     winner = co_await scope_.Try([&store = runtime_.store(), submission] {
