@@ -22,7 +22,7 @@ DIGESTS = {
         "recall": "5ec69e2106f2f421",
     },
 }
-DIGESTS[7] = DIGESTS[6]
+DIGESTS[8] = DIGESTS[7] = DIGESTS[6]
 
 
 @pytest.mark.parametrize("name", JOINS)
