@@ -77,6 +77,8 @@ class Store {
   virtual void Put(const std::string& url, std::string_view bytes) = 0;
   // For bytes that have a checksum and can be made again: after a power loss they may be missing or damaged.
   virtual void PutUnsynced(const std::string& url, std::string_view bytes) { Put(url, bytes); }
+  // Like Put, but a request that gets no answer is not repeated, so no write lands after this has returned.
+  virtual void PutOnce(const std::string& url, std::string_view bytes) { Put(url, bytes); }
   // False if the object exists, in which case it is durable too. After a retry inside the call it may be
   // the caller's own write, so a caller that needs the winner reads it back.
   virtual bool PutIfAbsent(const std::string& url, std::string_view bytes) = 0;
@@ -90,6 +92,12 @@ class Store {
   virtual void DeleteFolder(const std::string& folder) = 0;
   // Deletes the folder and those below it, but none that holds an object, however new.
   virtual void DeleteEmptyFolders(const std::string& /*folder*/) {}
+
+  // A view of this store, which must outlive it. On a file system, its calls within `folder` reach the folder
+  // that has this path now, whatever is mounted or moved later. If there is none, they find nothing.
+  virtual std::shared_ptr<Store> Hold(const std::string& /*folder*/) {
+    return {std::shared_ptr<Store>(), this};
+  }
 
   // ListNames, also outside the served roots. It is for checks of what lies around a served path, and no name
   // may be shown to a client.

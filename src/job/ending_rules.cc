@@ -1,0 +1,53 @@
+#include "job/ending_rules.h"
+
+namespace nearjoin::ending {
+namespace {
+
+using enum Move;
+
+// Without the marker, the folder may be a successor that a late write has reached. An offer to commit is tied
+// to its table, and a table's "abort" confirms an outcome that says the same.
+bool VerdictCounts(const Reading& read) {
+  if (read.has_marker) return true;
+  if (read.kind == Kind::kIceberg && read.verdict == Word::kCommit) return true;
+  return read.kind != Kind::kFile && read.outcome == Word::kAbort;
+}
+
+Move WithoutOutput(const Reading& read) {
+  return read.outcome == Word::kAbort && read.is_witness ? kEndByOutcome : kUnknown;
+}
+
+Move UnderCommit(const Reading& read) {
+  if (read.kind == Kind::kIceberg) return kEndOffered;
+  if (read.history == Past::kLaterTurn) return kEndSuperseded;
+  if (!read.has_marker) return WithoutOutput(read);
+  if (read.parts == Parts::kUnchecked) return kCheckParts;
+  if (read.parts == Parts::kFit) return kPublish;
+  return read.kind == Kind::kTable ? kVoid : kUnknown;
+}
+
+}  // namespace
+
+Move NextMove(const Reading& read) {
+  if (read.history == Past::kVoided) return kEndVoided;
+  if (read.history == Past::kThisRun) return kEndCommitted;
+  if (read.history == Past::kNoAnswer || !VerdictCounts(read)) return WithoutOutput(read);
+  if (read.verdict == Word::kAbort) return kEndByVerdict;
+  if (read.verdict == Word::kCommit) return UnderCommit(read);
+  if (!read.has_marker) return WithoutOutput(read);
+  return read.outcome == Word::kDamaged ? kWriteAbort : kCopyOutcome;
+}
+
+Proofs ProofsFor(const Evidence& seen) {
+  const bool has_ended = seen.ending != Told::kNothing;
+  if (seen.kind == Kind::kFile)
+    return {.parts_go = has_ended, .marker_goes = has_ended, .verdict_goes = has_ended};
+  if (seen.history == Past::kThisRun) return {.unneeded_parts_go = true, .marker_goes = has_ended};
+  if (seen.history == Past::kVoided) return {.parts_go = true, .marker_goes = has_ended};
+  if (seen.verdict == Word::kNone)
+    return {.writes_abort = seen.ending == Told::kUncommitted && seen.history != Past::kNoAnswer};
+  const bool is_superseded = seen.verdict == Word::kCommit && seen.history == Past::kLaterTurn;
+  return {.parts_go = seen.verdict == Word::kAbort || is_superseded, .marker_goes = has_ended};
+}
+
+}  // namespace nearjoin::ending

@@ -1,0 +1,95 @@
+// The rules by which a run ends and its files are deleted, as pure functions of what was read.
+//
+// A run has four records, each written once. Its marker in the output proves that a folder is its output. Its
+// outcome, among the job's records, proposes to commit or to abort. Its verdict is a copy of an outcome in
+// the output, and decides. Its ending, among the records again, is the answer that clients hear. An output's
+// history is its log or its footer.
+//
+// A run is undecided until it has a verdict. After "abort" it never changes a row. After "commit" it is
+// published, unless a later turn or a void entry reaches the history first. These invariants hold:
+//
+// - A verdict is written only beside the marker, or for a run that has ended uncommitted. It never changes.
+// - A run is published only under the verdict "commit", beside its marker, and on the version that was read.
+// - An ending is stored only on proof, before anyone hears it. Without proof the answer is "unknown".
+// - A file is deleted only on proof that no version needs it, and that none ever will.
+//
+// Any number of tries may follow these rules at once, and each may pause anywhere.
+#pragma once
+
+#include <cstdint>
+
+namespace nearjoin::ending {
+
+enum class Kind : uint8_t { kTable, kFile, kIceberg };
+
+// What an outcome or a verdict says. Only an outcome is read as damaged: a damaged verdict is no answer.
+enum class Word : uint8_t { kNone, kCommit, kAbort, kDamaged };
+
+// What the history says of the run. An Iceberg table's is in its catalog, and reads as kNothing.
+enum class Past : uint8_t {
+  kNothing,
+  kThisRun,
+  kVoided,
+  kLaterTurn,  // It lacks the run, and a later turn has written the same rows.
+  // The output cannot be read or refuses a write, its log lacks the version that the run pinned, or its
+  // footer names only later jobs and has no room for more.
+  kNoAnswer,
+};
+
+enum class Parts : uint8_t { kUnchecked, kFit, kLostOrUnfit };
+
+// The outcome is stored first. Then the history, the verdict and the marker are read, in that order and in
+// one folder.
+struct Reading {
+  Kind kind = Kind::kTable;
+  Word outcome = Word::kAbort;
+  // This process began before the job had records. A restore stops every node, so none has lost an outcome.
+  bool is_witness = false;
+  Past history = Past::kNoAnswer;
+  Word verdict = Word::kNone;
+  bool has_marker = false;
+  Parts parts = Parts::kUnchecked;  // The verdict's, against that history.
+};
+
+enum class Move : uint8_t {
+  kCheckParts,
+  // After each of these writes, the try reads again.
+  kCopyOutcome,
+  kWriteAbort,
+  kPublish,
+  kVoid,
+  // Each of these is stored as the ending.
+  kEndCommitted,
+  kEndOffered,
+  kEndSuperseded,
+  kEndVoided,
+  kEndByVerdict,
+  kEndByOutcome,
+  // The run has no ending yet, and is tried again later.
+  kUnknown,
+};
+
+Move NextMove(const Reading& read);
+
+// What a run's ending says. An offer counts as committed.
+enum class Told : uint8_t { kNothing, kCommitted, kUncommitted };
+
+// The history is read before the verdict.
+struct Evidence {
+  Kind kind = Kind::kTable;
+  Told ending = Told::kNothing;
+  Past history = Past::kNoAnswer;
+  Word verdict = Word::kNone;
+};
+
+struct Proofs {
+  bool writes_abort = false;       // Nothing else holds until that verdict has been read back.
+  bool parts_go = false;           // Only Python deletes those of an Iceberg table.
+  bool unneeded_parts_go = false;  // Those that no retained version names.
+  bool marker_goes = false;
+  bool verdict_goes = false;  // A file loses its marker, then its verdict, then its parts.
+};
+
+Proofs ProofsFor(const Evidence& seen);
+
+}  // namespace nearjoin::ending
