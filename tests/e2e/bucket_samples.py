@@ -5,6 +5,7 @@ Usage: PYTHONPATH=python python tests/e2e/bucket_samples.py tests/e2e/release_X_
 """
 
 import os
+import re
 import sys
 import tempfile
 import threading
@@ -14,13 +15,13 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import BINARY, Cluster, Nearjoin, wait_until
+from harness import BINARY, INPUT, Cluster, Nearjoin, wait_until
 from minio import REGION, Minio
 from oracle import make_table
 from pyiceberg.catalog.sql import SqlCatalog
 from s3_front import s3_front
 
-from nearjoin import submit
+from nearjoin import submit, wait
 
 BUCKET = "samples"
 ROOT = f"s3://{BUCKET}"
@@ -31,6 +32,31 @@ INDEX_OF_GROWN = ["index", "--base", f"{ROOT}/grown", "--out", f"{ROOT}/grown-in
 THROUGH_INDEX = ["--index", f"{ROOT}/index"]
 WITH_CONDITIONS = ["--where", "base.id > 20", "--distinct-on", "id"]
 UNFINISHED = [*JOIN, "--out", f"{ROOT}/unfinished", "--block-rows", 1, "--job-id", "night"]
+SIZES = ["--threads", 1, "--memory", "1G", "--scratch-size", 0]
+# Jobs that were killed on their way to an ending, each with the write that it never got past. Those whose
+# names end in -file or -offer have a .parquet file or an Iceberg table as their output.
+STOPPED_AT = {
+    "decided": "/_writes_version_",
+    "attempted": "/_delta_log/",
+    "published": "/ending.json",
+    "attempted-file": r"\.parquet$",
+    "published-file": "/ending.json",
+    "decided-offer": "/_offers/",
+    "published-offer": "/ending.json",
+    "cancelling": "/ending.json",
+    "withdrawing": "/ending.json",
+    "alone-attempted": "/_delta_log/",
+    "alone-attempted-file": r"\.parquet$",
+    "midway": "/0000001-",
+}
+
+
+def out_of(job):
+    return f"{job}.parquet" if job.endswith("-file") else job
+
+
+def join_of(job):
+    return [*JOIN, "--out", f"{ROOT}/{out_of(job)}", "--block-rows", 1, "--job-id", job]
 
 
 def items(first, count):
@@ -71,6 +97,11 @@ def serving(objects, folder):
         yield minio
 
 
+def has_recorded_a_part(minio, job):
+    records = (key for key in keys_in(minio) if f"/jobs/{job}/progress/" in key)
+    return any(b".pq" in minio.client.get_object(Bucket=BUCKET, Key=key)["Body"].read() for key in records)
+
+
 def kill_after_one_part(nearjoin, minio):
     is_first, is_killed = threading.Lock(), threading.Event()
 
@@ -83,18 +114,66 @@ def kill_after_one_part(nearjoin, minio):
             return is_killed.wait()
         return exchange.pass_on()
 
-    def has_recorded_a_part():
-        records = (key for key in keys_in(minio) if key.startswith("unfinished/") and "/progress/" in key)
-        return any(
-            b".pq" in minio.client.get_object(Bucket=BUCKET, Key=key)["Body"].read() for key in records
-        )
-
     with s3_front(minio, behaviour) as env:
-        job = nearjoin.start(*UNFINISHED, "--threads", 1, "--memory", "1G", "--scratch-size", 0, env=env)
-        wait_until(has_recorded_a_part)
+        job = nearjoin.start(*UNFINISHED, *SIZES, env=env)
+        wait_until(lambda: has_recorded_a_part(minio, "night"))
         job.kill()
         job.wait()
         is_killed.set()
+
+
+class Obstacles:
+    """Holds back the writes of STOPPED_AT. The entry of a job that is to withdraw gets no clear answer."""
+
+    def __init__(self):
+        self.stopped, self.unanswered, self.are_killed = set(), set(), threading.Event()
+
+    def __call__(self, exchange):
+        path = exchange.path.partition("?")[0]
+        if exchange.command != "PUT":
+            return exchange.pass_on()
+        for job, write in STOPPED_AT.items():
+            if re.search(rf"/{job}(/|\.parquet$|-\w{{16}})", path) and re.search(write, path):
+                self.stopped.add(job)
+                return self.are_killed.wait()
+        if re.search("/withdraw.*/_delta_log/", path) and b"WITHDRAW" not in exchange.body:
+            is_first = path not in self.unanswered
+            self.unanswered.add(path)
+            return exchange.refuse(*((500, "InternalError") if is_first else (403, "AccessDenied")))
+        return exchange.pass_on()
+
+
+def submit_offer(catalog, job, cluster, **options):
+    table = catalog.create_table(("db", job), pa.schema([]))
+    inputs = f"{ROOT}/queries.parquet", f"{ROOT}/items"
+    submit(*inputs, k=K, out=table, job_id=job, cluster=cluster.file, **options)
+    return table
+
+
+def end_jobs(nearjoin, catalog, cluster):
+    client = ["--cluster", cluster.file]
+    nearjoin.run(*join_of("done-file"), *client)
+    nearjoin.run(*join_of("withdrawn"), *client, code=INPUT)
+    submit_offer(catalog, "offered", cluster)
+    nearjoin.run("wait", "offered", *client)
+    wait("taken", cluster.file, out=submit_offer(catalog, "taken", cluster))
+    submit_offer(catalog, "cancelled-offer", cluster, min_workers=2)
+    nearjoin.run("cancel", "cancelled-offer", *client)
+
+
+def stop_jobs(nearjoin, catalog, cluster, obstacles):
+    client = ["--cluster", cluster.file]
+    for job in STOPPED_AT:
+        if job.endswith("-offer"):
+            submit_offer(catalog, job, cluster)
+        elif job.startswith("alone-"):
+            nearjoin.start(*join_of(job), *SIZES, env=cluster.env)
+        elif job == "cancelling":
+            nearjoin.run(*join_of(job), *client, "--detach", "--min-workers", 2)
+            nearjoin.start("cancel", job, *client)
+        else:
+            nearjoin.run(*join_of(job), *client, "--detach")
+        wait_until(lambda job=job: job in obstacles.stopped, 120)
 
 
 def run_jobs(nearjoin, minio, folder, cache):
@@ -110,21 +189,25 @@ def run_jobs(nearjoin, minio, folder, cache):
     nearjoin.run(*JOIN, "--out", f"{ROOT}/finished.parquet")
     kill_after_one_part(nearjoin, minio)
 
-    sizes = ["--threads", 1, "--memory", "1G", "--scratch-size", 0]
-    cluster = Cluster(nearjoin, folder / "cluster", 1, *sizes, "--state", f"{ROOT}/state", "--cache", cache)
-    try:
-        client = ["--cluster", cluster.file]
-        night = [*JOIN, *THROUGH_INDEX, *client, "--out", f"{ROOT}/nights", "--partition"]
-        nearjoin.run(*night, "day=1", "--job-id", "done")
-        table = new_catalog(minio, folder).create_table("db.matches", pa.schema([]))
-        submit(
-            f"{ROOT}/queries.parquet", f"{ROOT}/items", k=K, out=table, job_id="offered", cluster=cluster.file
-        )
-        nearjoin.run("wait", "offered", *client)
-        nearjoin.run(*night, "day=2", *WITH_CONDITIONS, "--job-id", "queued", "--min-workers", 2, "--detach")
-        nearjoin.run(*INDEX_OF_GROWN, *client, "--job-id", "refresh", "--min-workers", 2, "--detach")
-    finally:
-        cluster.down()
+    catalog, obstacles = new_catalog(minio, folder), Obstacles()
+    with s3_front(minio, obstacles) as env:
+        options = [*SIZES, "--state", f"{ROOT}/state", "--cache", cache]
+        cluster = Cluster(nearjoin, folder / "cluster", 1, *options, env=env)
+        try:
+            client = ["--cluster", cluster.file]
+            night = [*JOIN, *THROUGH_INDEX, *client, "--out", f"{ROOT}/nights", "--partition"]
+            nearjoin.run(*night, "day=1", "--job-id", "done")
+            end_jobs(nearjoin, catalog, cluster)
+            queue = ["--min-workers", 2, "--detach"]
+            nearjoin.run(*night, "day=2", *WITH_CONDITIONS, "--job-id", "queued", *queue)
+            nearjoin.run(*INDEX_OF_GROWN, *client, "--job-id", "refresh", *queue)
+            stop_jobs(nearjoin, catalog, cluster, obstacles)
+            wait_until(lambda: has_recorded_a_part(minio, "midway"))
+        finally:
+            for node in cluster.nodes:
+                cluster.kill(node)
+            nearjoin.close()
+            obstacles.are_killed.set()
 
 
 def write_samples(release):

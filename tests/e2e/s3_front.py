@@ -35,7 +35,8 @@ class Exchange(BaseHTTPRequestHandler):
         minio = self.server.minio
         dropped = {"authorization", "host", *map(str.lower, without)}
         headers = {name: value for name, value in self.headers.items() if name.lower() not in dropped}
-        path = self.path.removeprefix(f"http://{self.headers['Host']}")
+        key, mark, query = self.path.removeprefix(f"http://{self.headers['Host']}").partition("?")
+        path = key.replace("=", "%3D") + mark + query
         request = AWSRequest(self.command, minio.endpoint + path, headers, self.body)
         S3SigV4Auth(Credentials(minio.access_key, minio.secret_key), "s3", REGION).add_auth(request)
         connection = http.client.HTTPConnection(minio.address)
