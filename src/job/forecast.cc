@@ -58,7 +58,7 @@ Forecast::Forecast(const Plan& plan, double straggling)
 
 void Forecast::CountFinished(const Receipt& receipt, bool resumed) {
   const uint32_t step = receipt.task().step();
-  StepState& state = steps_[step];
+  StepState& state = steps_.at(step);
   state.finished_pairs += static_cast<double>(receipt.counters().pairs());
   state.pairs = std::max(state.pairs, state.finished_pairs);
   state.finished_in_overrun += state.overrun_seconds > 0 ? 1 : 0;

@@ -72,10 +72,10 @@ class Coordinator : public Node {
     if (message.has_heartbeat()) Hear(from, std::move(*message.mutable_heartbeat()));
     if (message.has_pong()) roster_.HearPong(from);
     if (message.has_request()) Serve(from, message.request());
-    if (message.routes().asks() && leader_ && leader_->SchedulerFor(from) != nullptr)
-      leader_->SchedulerFor(from)->routes().Receive(from, message.routes());
-    if (message.has_opinion_answer() && leader_ && leader_->SchedulerFor(from) != nullptr)
-      leader_->SchedulerFor(from)->OnOpinion(from, message.opinion_answer());
+    if (message.routes().asks() && leader_)
+      leader_->WithSchedulerFor(from, [&](Scheduler& job) { job.routes().Receive(from, message.routes()); });
+    if (message.has_opinion_answer() && leader_)
+      leader_->WithSchedulerFor(from, [&](Scheduler& job) { job.OnOpinion(from, message.opinion_answer()); });
     if (!election_) return;
     opinions_.Receive(from, message);
     if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->StuckJob() : nullptr);

@@ -48,11 +48,31 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
                                   const Address& worker) { return crews_.JobOf(worker) == job.id(); },
                .workforce = std::bind_front(&Leader::CurrentWorkforce, this),
                .end = std::bind_front(&Leader::End, this),
-               .rest = std::bind_front(&Leader::Rest, this)} {}
+               .rest = std::bind_front(&Leader::Rest, this),
+               .contain =
+                   [this, life = scope_.life()](const std::string& job_id, const auto& step) {
+                     if (*life) Contain(job_id, step);
+                   }} {}
 
 Scheduler* Leader::SchedulerOf(const std::string& job_id) const {
   const auto stint = stints_.find(job_id);
   return stint == stints_.end() ? nullptr : stint->second.scheduler();
+}
+
+void Leader::WithSchedulerOf(std::string job_id, const std::function<void(Scheduler&)>& call) {
+  if (Scheduler* scheduler = SchedulerOf(job_id)) Contain(job_id, [&] { call(*scheduler); });
+}
+
+void Leader::Contain(const std::string& job_id, const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::exception& exception) {
+    const Error error = Error::From(exception);
+    QueuedJob* job = queue_.Find(job_id);
+    // A fault of the machine, or of the queue itself, is for the next leader to get past.
+    if (error.kind() == ErrorKind::kUnavailable || job == nullptr || job->is_ending()) throw;
+    End(*job, Failed(job->figures, ToFailure(error)));
+  }
 }
 
 void Leader::Tick() {
@@ -67,19 +87,20 @@ void Leader::Tick() {
       context_.opinions.SuspectSharesOf(job.plan->spec());
     if (goes_well) job.rest.NoteSoundWork(seconds);
     job.is_new = false;  // Its output may go down while it waits.
-    if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
+    Contain(job_id, [&] {
+      if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
+    });
   }
   WatchTablesOfQueue();
   Deal();
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
     if (job.is_being_planned) continue;
-    replanner_.Look(job, SchedulerOf(job.id()));
+    Contain(job.id(), [&] { replanner_.Look(job, SchedulerOf(job.id())); });
     if (job.stage == kQueued && job.plan->steps().empty() && !queue_.AwaitsWorkers(job) && roster_.complete())
       PlanAhead(job);
   }
-  for (const Stint& stint : stints_ | std::views::values) {
-    if (stint.scheduler() != nullptr) stint.scheduler()->Tick();
-  }
+  for (auto stint = stints_.begin(); stint != stints_.end();)
+    WithSchedulerOf(stint++->first, &Scheduler::Tick);
 }
 
 // One fault often takes the tables of a whole backlog, whose jobs must not each hold the workers to find that
@@ -133,11 +154,10 @@ void Leader::Deal() {
     note_(std::format("job {} gives its workers to another", job_id));
     Release(*queue_.Find(job_id), kQueued);
   }
-  for (const std::string& job_id : resized) {
-    if (Scheduler* scheduler = SchedulerOf(job_id)) scheduler->Tick();
-  }
+  for (const std::string& job_id : resized) WithSchedulerOf(job_id, &Scheduler::Tick);
   for (const std::string& job_id : started)
-    stints_.try_emplace(job_id, context_, *queue_.Find(job_id)).first->second.Start();
+    Contain(job_id,
+            [&] { stints_.try_emplace(job_id, context_, *queue_.Find(job_id)).first->second.Start(); });
 }
 
 void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
@@ -230,7 +250,7 @@ void Leader::OnJoined(const Address& worker) {
   grew_at_ = runtime_.Now();
   has_fleet_changed_ = true;
   for (auto& [job_id, job] : queue_.jobs()) {
-    if (Scheduler* scheduler = SchedulerOf(job_id)) scheduler->OnJoined(worker);
+    WithSchedulerOf(job_id, [&](Scheduler& scheduler) { scheduler.OnJoined(worker); });
     if (job.has_crew() || !job.shortage || !CanRunOn(*job.plan, roster_.Machines())) continue;
     job.shortage.reset();
     job.stage = kQueued;
@@ -240,13 +260,14 @@ void Leader::OnJoined(const Address& worker) {
 void Leader::OnLost(const Address& worker, uint64_t incarnation) {
   sent_.erase(worker);
   has_fleet_changed_ = true;
-  if (Scheduler* scheduler = SchedulerFor(worker)) scheduler->OnLost(worker, incarnation);
+  WithSchedulerFor(worker, [&](Scheduler& scheduler) { scheduler.OnLost(worker, incarnation); });
 }
 
 void Leader::OnHeartbeat(const Address& worker) {
-  Scheduler* scheduler = SchedulerFor(worker);
-  if (scheduler == nullptr) queue_.Inherit(roster_.members().at(worker).latest);
-  scheduler != nullptr ? scheduler->OnHeartbeat(worker) : SendOrders(worker);
+  if (SchedulerFor(worker) != nullptr)
+    return WithSchedulerFor(worker, [&](Scheduler& scheduler) { scheduler.OnHeartbeat(worker); });
+  queue_.Inherit(roster_.members().at(worker).latest);
+  SendOrders(worker);
 }
 
 void Leader::SendOrders(const Address& worker) {

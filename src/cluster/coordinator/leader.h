@@ -20,8 +20,10 @@ class Leader {
 
   ClientService& clients() { return clients_; }
   JobQueue& queue() { return queue_; }
-  // Of the job that the worker is given to, if that is running.
-  Scheduler* SchedulerFor(const Address& worker) const { return SchedulerOf(crews_.JobOf(worker)); }
+  // Calls the scheduler of the job that the worker is given to, if that is running.
+  void WithSchedulerFor(const Address& worker, const std::function<void(Scheduler&)>& call) {
+    WithSchedulerOf(crews_.JobOf(worker), call);
+  }
   void OnJoined(const Address& worker);
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);
@@ -36,6 +38,10 @@ class Leader {
 
  private:
   Scheduler* SchedulerOf(const std::string& job_id) const;
+  Scheduler* SchedulerFor(const Address& worker) const { return SchedulerOf(crews_.JobOf(worker)); }
+  void WithSchedulerOf(std::string job_id, const std::function<void(Scheduler&)>& call);
+  // Runs a step of one job. If that throws, the job fails and the others go on.
+  void Contain(const std::string& job_id, const std::function<void()>& step);
   void Deal();
   void WatchTablesOfQueue();
   void DealSoon();
@@ -73,6 +79,7 @@ class Leader {
   uint32_t skipped_ticks_ = 0;  // Since the last review, as is the next.
   bool has_fleet_changed_ = false;
   double grew_at_ = runtime_.Now();  // When a worker last joined.
+  Scope scope_{runtime_};
   JobQueue queue_;
   ClientService clients_;
   const Stint::Context context_;
@@ -86,7 +93,6 @@ class Leader {
   std::unordered_map<Address, std::pair<uint64_t, double>> sent_;
   TableWatch tables_{
       runtime_, {.looks_at_once = 8, .pause_seconds = kTroubleSeconds, .dead_seconds = kStuckRetrySeconds}};
-  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

@@ -58,7 +58,7 @@ Detached Stint::Start(bool is_just_opened) {
   context_.note(
       std::format("job {} {}", job_.id(), saved.progress.receipts().empty() ? "starts" : "goes on"));
   scheduler_ = std::make_unique<Scheduler>(
-      runtime, *job_.plan, context_.roster, saved.progress,
+      runtime_, *job_.plan, context_.roster, saved.progress,
       Scheduler::Hooks{
           .send_orders = context_.send_orders,
           .note = context_.note,

@@ -23,9 +23,11 @@ class Stint {
     // Each of these destroys the stint.
     std::function<void(QueuedJob&, Outcome)> end;
     std::function<void(QueuedJob&)> rest;
+    std::function<void(const std::string& job_id, const std::function<void()>&)> contain;  // If that throws.
   };
 
-  Stint(const Context& context, QueuedJob& job) : context_(context), job_(job), scope_(context.runtime) {}
+  Stint(const Context& context, QueuedJob& job)
+      : context_(context), job_(job), runtime_(context.runtime, std::bind_front(context.contain, job.id())) {}
 
   Detached Start(bool is_just_opened = false);
   QueuedJob& job() const { return job_; }
@@ -49,6 +51,7 @@ class Stint {
 
   const Context& context_;
   QueuedJob& job_;
+  GuardedRuntime runtime_;
   // For how long it has waited for the store alone, since its progress was at that value.
   struct Stall {
     double seconds = 0;
@@ -56,7 +59,7 @@ class Stint {
   };
   Stall stall_;
   std::unique_ptr<Scheduler> scheduler_;
-  Scope scope_;
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin
