@@ -1,6 +1,5 @@
 #include "cli/job_display.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,7 +8,6 @@
 
 #include "cli/deadline.h"
 #include "job/timeline.h"
-#include "plan/folders.h"
 #include "plan/status.h"
 #include "table/file/file_errors.h"
 #include "table/snapshot.h"
@@ -107,7 +105,7 @@ void Summarize(const JobStatus& status, Console& console) {
   const uint64_t kept = report.kept_rows();
   console.Say("Wrote {} rows to {}{}{}.", FormatCount(report.result_rows() - kept), status.out(), version,
               kept > 0 ? ", and kept " + FormatCount(kept) : "");
-  if (IsIcebergFolder(status.out()))
+  if (StateName(status) == kOffered)
     console.Say("The Iceberg table gets them once Python commits them, in join() or wait(..., out=table).");
 }
 
@@ -136,9 +134,10 @@ void ProgressLine::Warn(const std::string& text) const {
 }
 
 std::string DescribeJob(const JobStatus& status) {
-  std::string state = absl::AsciiStrToLower(JobStatus::State_Name(status.state()));
+  const std::string state = StateName(status);
   const char* late = status.late() ? ", late" : "";
-  if (status.state() == JobStatus::COMMITTED && IsIcebergFolder(status.out())) state = "offered to Iceberg";
+  if (state == kOffered)
+    return std::format("offered to Iceberg in {}{}", FormatSeconds(status.report().seconds()), late);
   if (status.state() == JobStatus::COMMITTED)
     return std::format("{} in {}{}", state, FormatSeconds(status.report().seconds()), late);
   if (status.has_failure()) return std::format("{}: {}", state, status.failure().message());

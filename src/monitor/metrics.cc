@@ -1,6 +1,5 @@
 #include "monitor/metrics.h"
 
-#include <absl/strings/ascii.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
@@ -80,13 +79,12 @@ std::string FormatMetrics(const ClusterStatus& status) {
   metrics.Gauge("leader", "1 on the leading coordinator, and 0 on a standby.", status.leading() ? 1 : 0);
   if (!status.leading()) return metrics.Text();
   AddWorkers(status, metrics);
-  for (int state = JobStatus::State_MIN; state <= JobStatus::State_MAX; ++state) {
-    metrics.Gauge("jobs", "Unfinished and recent jobs, by state.",
-                  std::ranges::count(status.jobs(), state, &JobStatus::state),
-                  {{"state", absl::AsciiStrToLower(JobStatus::State_Name(state))}});
-  }
-  std::map<JobStatus::State, double> latest_endings;
+  std::map<std::string, int> counts{{kOffered, 0}};
+  for (int state = JobStatus::State_MIN; state <= JobStatus::State_MAX; ++state)
+    counts[StateName(static_cast<JobStatus::State>(state))] = 0;
+  std::map<std::string, double> latest_endings;
   for (const JobStatus& job : status.jobs()) {
+    ++counts[StateName(job)];
     if (job.state() != JobStatus::REFUSED) AddJob(job, metrics);
     if (job.state() == JobStatus::RUNNING) {
       metrics.Gauge("job_workers", "Workers that work on the job.",
@@ -94,12 +92,14 @@ std::string FormatMetrics(const ClusterStatus& status) {
                     {{"job_id", job.job_id()}});
     }
     if (!HasEnded(job)) continue;
-    double& latest = latest_endings[job.state()];
+    double& latest = latest_endings[StateName(job)];
     latest = std::max(latest, static_cast<double>(job.submitted_us()) / 1e6 + job.report().seconds());
   }
+  for (const auto& [state, count] : counts)
+    metrics.Gauge("jobs", "Unfinished and recent jobs, by state.", count, {{"state", state}});
   for (const auto& [state, seconds] : latest_endings) {
     metrics.Gauge("last_ending_timestamp_seconds", "When a job last ended in this state.", seconds,
-                  {{"state", absl::AsciiStrToLower(JobStatus::State_Name(state))}});
+                  {{"state", state}});
   }
   return metrics.Text();
 }

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "plan/status.h"
+
 namespace nearjoin {
 namespace {
 
@@ -57,6 +59,7 @@ Json JsonOf(const google::protobuf::Message& message) {
       value = ValueOf(message, field, 0);
     }
   }
+  if (const auto* job = google::protobuf::DynamicCastMessage<JobStatus>(&message)) object["state"] = StateName(*job);
   return object;
 }
 

@@ -1,9 +1,12 @@
 #include "plan/status.h"
 
+#include <absl/strings/ascii.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <nlohmann/json.hpp>
 #include <string>
+
+#include "plan/folders.h"
 
 namespace nearjoin {
 namespace {
@@ -27,6 +30,13 @@ Failure ToFailure(const Error& error) {
 Error ToError(const Failure& failure) {
   return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
 }
+
+std::string StateName(const JobStatus& status) {
+  const bool is_offer = status.state() == JobStatus::COMMITTED && IsIcebergFolder(status.out());
+  return is_offer ? kOffered : StateName(status.state());
+}
+
+std::string StateName(JobStatus::State state) { return absl::AsciiStrToLower(JobStatus::State_Name(state)); }
 
 void Add(Counters& sum, const Counters& more) {
   const auto* reflection = Counters::GetReflection();

@@ -15,6 +15,11 @@ Error ToError(const Failure& failure);
 
 inline bool HasEnded(const JobStatus& status) { return status.state() > JobStatus::RUNNING; }
 
+// As users see it. A job for an Iceberg table has only offered its files, since Python makes the commit.
+inline constexpr const char* kOffered = "offered";
+std::string StateName(const JobStatus& status);
+std::string StateName(JobStatus::State state);
+
 void Add(Counters& sum, const Counters& more);
 
 inline constexpr const char* kWaitsForStore = "the store";

@@ -80,7 +80,7 @@ class IcebergOutput:
         "the job may have committed; to settle that, wait for it, or repeat the call with its job_id"
     )
     def commit(self, report: Report) -> tuple[Report, Parts]:
-        """Safe to repeat and to race. The report gets the id of the job's snapshot as its `version`."""
+        """Safe to repeat and to race. The report becomes `committed`, with its snapshot as its `version`."""
         patience = self._options.get("patience")
         deadline = time.monotonic() + (PATIENCE_SECONDS if patience is None else patience)
         pause = 0.05
@@ -110,7 +110,7 @@ class IcebergOutput:
             self._callers_table.metadata = table.metadata
             self._callers_table.metadata_location = table.metadata_location
             _tidy(offers)
-            report = report | {"version": snapshot.snapshot_id}
+            report = report | {"state": "committed", "version": snapshot.snapshot_id}
             return report, _parts_of(table, snapshot, offers, report)
         turn, last = Turn(report["submitted_us"], report["run_id"]), last_turn(table, label)
         if last and last.run == turn.run:

@@ -241,7 +241,7 @@ void Leader::End(QueuedJob& job, Outcome proposal) {
 }
 
 void Leader::OnEnded(const JobStatus& ending) {
-  note_(std::format("job {} ends as {}", ending.job_id(), JobStatus::State_Name(ending.state())));
+  note_(std::format("job {} ends as {}", ending.job_id(), StateName(ending)));
   DealSoon();
 }
 

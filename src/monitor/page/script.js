@@ -162,6 +162,7 @@ function jobRow(job, workers) {
     running: () => cell(...bar(job.progress), note(job.activity), note(`on ${crewOf(job, workers)} of ${workers.length} workers`), ...waits("waits")),
     committed: () =>
       cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, ...waits("waited most")),
+    offered: () => cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, note("The Iceberg table gets them once Python commits them")),
     failed: failure,
     refused: failure,
   }[job.state];
