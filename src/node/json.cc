@@ -59,7 +59,8 @@ Json JsonOf(const google::protobuf::Message& message) {
       value = ValueOf(message, field, 0);
     }
   }
-  if (const auto* job = google::protobuf::DynamicCastMessage<JobStatus>(&message)) object["state"] = StateName(*job);
+  if (const auto* job = google::protobuf::DynamicCastMessage<JobStatus>(&message))
+    object["state"] = StateName(*job);
   return object;
 }
 

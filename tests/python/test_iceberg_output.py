@@ -269,6 +269,21 @@ def test_what_a_table_cannot_take_is_refused_before_any_work(table, options, mes
     assert {file for file in stored("*") if os.path.isfile(file.removeprefix("file://"))} == before
 
 
+def test_a_job_is_called_committed_only_once_the_table_has_it(cluster):
+    table = new_table()
+    job = {"job_id": offer(table, cluster), "cluster": cluster}
+    (listed,) = (
+        each for each in run(["status"], {"cluster": cluster})["jobs"] if each["job_id"] == job["job_id"]
+    )
+    assert [report["state"] for report in (run(["wait"], job), run(["status"], job), listed)] == [
+        "offered"
+    ] * 3
+    assert history(table) == []
+    assert nearjoin.wait(**job, out=table).report["state"] == "committed"
+    assert join(table, 2).report["state"] == "committed"
+    assert history(table) == [3, 2]
+
+
 def test_a_job_is_committed_only_to_its_own_table(cluster):
     table = new_table()
     job_id = offer(table, cluster)

@@ -186,7 +186,7 @@ TEST_F(TakeoverTest, AJobThatIsCancelledWhileTheQueueIsReadStaysCancelled) {
   world.timeline.RunFor(1);
   world.Add({"one more", world.at("w0").make_node}, 0);
   RunUntil([&] { return auditor.Published(later.id).has_value(); });
-  EXPECT_EQ(std::ranges::count(Survey("second").events(), "job job ends as CANCELLED", &Event::text), 1);
+  EXPECT_EQ(std::ranges::count(Survey("second").events(), "job job ends as cancelled", &Event::text), 1);
 }
 
 TEST_F(TakeoverTest, AQueuedJobEndsIfTheOldLeadersCancelLandsLate) {

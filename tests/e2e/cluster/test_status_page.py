@@ -10,8 +10,12 @@ from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import defects
+import pyarrow as pa
 import pytest
-from harness import INPUT, TIMEOUT_SECONDS, fetch, wait_until
+from harness import BINARY, INPUT, TIMEOUT_SECONDS, fetch, wait_until
+from pyiceberg.catalog.sql import SqlCatalog
+
+from nearjoin import submit
 
 MARKUP = "<img src=x onerror=document.title=1><b>"
 
@@ -123,6 +127,25 @@ def test_metrics_follow_a_job(nearjoin, start_cluster, small_tables, tmp_path):
         f"http://{node['command'][node['command'].index('--page') + 1]}/" for node in cluster.coordinators
     ]
     assert [metrics(cluster, page) for page in pages if page != leader] == [{"nearjoin_leader": 0}]
+
+
+def test_an_iceberg_job_shows_as_offered(
+    nearjoin, start_cluster, small_tables, tmp_path, render, monkeypatch
+):
+    monkeypatch.setenv("NEARJOIN_BIN", str(BINARY))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster = start_cluster(1)
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{tmp_path}/lake.db", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("db")
+    table = catalog.create_table("db.matches", pa.schema([]))
+    job = submit(*small_tables[1::2], out=table, cluster=cluster.file)
+    assert "once Python commits them" in nearjoin.run("wait", job, "--cluster", cluster.file).stdout
+    wait_until(lambda: metrics(cluster).get('nearjoin_jobs{state="offered"}') == 1)
+    assert metrics(cluster)['nearjoin_jobs{state="committed"}'] == 0
+    assert 'nearjoin_last_ending_timestamp_seconds{state="offered"}' in metrics(cluster)
+    document = render(f"{cluster.started['page_url']}#{cluster.page_token}")
+    assert 'class="badge offered"' in document
+    assert "once Python commits them" in document
 
 
 def test_the_chart_shows_short_jobs(nearjoin, start_cluster, small_tables, tmp_path):

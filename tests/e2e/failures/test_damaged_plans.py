@@ -1,5 +1,7 @@
 """The damaged plan of a queued job holds nothing up."""
 
+import json
+
 import defects
 import pytest
 from harness import wait_until
@@ -77,3 +79,20 @@ def test_clean_keeps_all_versions_for_a_plan_without_a_copy(nearjoin, start_clus
     plan.write_bytes(sound)
     nearjoin.run(*clean)
     assert not old.exists()
+
+
+def test_a_job_that_trips_the_leader_fails_alone(
+    nearjoin, start_cluster, small_tables, endless_tables, tmp_path
+):
+    state = tmp_path / "state"
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    (leader,) = cluster.coordinators
+    submit(cluster, "join", *endless_tables, "--out", tmp_path / "out", *NIGHT)
+    wait_until(lambda: any(state.glob("jobs/night/progress/*.json")))
+    cluster.kill(leader)
+    for record in state.glob("jobs/night/progress/*.json"):
+        progress = json.loads(record.read_text())
+        record.write_text(json.dumps(progress | {"receipts": [{"task": {"step": 2**31 - 1}}]}))
+    cluster.restart(leader)
+    assert nearjoin.json("wait", "night", "--cluster", cluster.file, code=1)["state"] == "failed"
+    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file)
