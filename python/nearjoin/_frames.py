@@ -79,7 +79,16 @@ def read_frame(
 def refuse_promoted_columns(frame: Any, schema: pa.Schema, vector_column: str) -> None:
     """`schema` is that of the frame's copy. Without `vector_column`, any column may hold the vectors."""
     columns = {str(name): cells for name, cells in frame.items()} if frame.ndim == 2 else {"vector": frame}
-    for field in schema:
+    fields = list(schema)
+    for field in fields:
+        if pa.types.is_struct(field.type) and vector_column.startswith(field.name + "."):
+            for inner, flat in zip(field.type, field.flatten(), strict=True):
+                cells = [
+                    cell.get(inner.name) for cell in columns.get(field.name, ()) if isinstance(cell, dict)
+                ]
+                columns.setdefault(flat.name, cells)
+                fields.append(flat)
+    for field in fields:
         is_candidate = field.name == vector_column or vector_column not in columns
         if is_candidate and pa.types.is_list(field.type) and not has_integers(field.type):
             refuse_promoted_integers(columns.get(field.name, ()))

@@ -166,10 +166,15 @@ def _checksums(batches: Iterator[Batch], rows: int, may_be_binary: bool) -> dict
     return checksums
 
 
+def _flat(columns: list[pa.Array]) -> Iterator[pa.Array]:
+    for column in (getattr(each, "storage", each) for each in columns):
+        yield from _flat(column.flatten()) if pa.types.is_struct(column.type) else [column]
+
+
 def _vectors(batch: Batch, may_be_binary: bool) -> list[np.ndarray]:
     if isinstance(batch, np.ndarray):
         return [batch]
-    columns = [getattr(column, "storage", column) for column in batch.columns]
+    columns = list(_flat(batch.columns))
     values = [pc.list_flatten(each, recursive=True) for each in columns if hasattr(each.type, "value_field")]
     for column in columns if may_be_binary else ():
         plain = column.dictionary_decode() if pa.types.is_dictionary(column.type) else column

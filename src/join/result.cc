@@ -94,19 +94,21 @@ std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
   arrow::FieldVector fields{
       arrow::field("query_id", queries->field(0)->type()), arrow::field("rank", arrow::int32()),
       arrow::field(kBaseIdColumn, base->field(0)->type()), arrow::field("score", arrow::float64())};
-  const auto carry = [&](const std::string& prefix, const arrow::Schema& table, const TableSpec& spec) {
+  const auto carry = [&](const std::string& prefix, const arrow::Schema& table, const Snapshot& input,
+                         const TableSpec& spec) {
     for (int i = 1; i <= spec.columns_size(); ++i) {
-      fields.push_back(arrow::field(prefix + table.field(i)->name(), table.field(i)->type()));
+      fields.push_back(
+          arrow::field(prefix + CarriedName(input, table.field(i)->name()), table.field(i)->type()));
     }
   };
-  carry("query_", *queries, plan.spec().queries());
-  carry("base_", *base, plan.spec().base());
+  carry("query_", *queries, plan.queries(), plan.spec().queries());
+  carry("base_", *base, plan.base(), plan.spec().base());
 
   std::set<std::string> names;
   for (const auto& field : fields) {
     if (names.insert(absl::AsciiStrToLower(field->name())).second) continue;
     throw Error(ErrorKind::kUsage, std::format("the result would have two columns named '{}'", field->name()),
-                "name each carried column once; the ids are always carried");
+                "name each carried column once; the ids are always carried, and the field a.b is called a_b");
   }
   return arrow::schema(std::move(fields));
 }
@@ -116,9 +118,11 @@ std::shared_ptr<arrow::Schema> WithoutStandInTypes(const Plan& plan, const arrow
   for (auto& column : columns) {
     for (const auto& [prefix, input] : {std::pair{"query_", &plan.queries()}, {"base_", &plan.base()}}) {
       if (!column->name().starts_with(prefix)) continue;
-      const std::string name = column->name().substr(std::strlen(prefix));
+      const auto is_it = [&](const std::string& name) {
+        return prefix + CarriedName(*input, name) == column->name();
+      };
       if (input->rows() == 0 ? stored.GetFieldByName(column->name()) != nullptr
-                             : std::ranges::count(input->untyped_columns(), name) > 0)
+                             : std::ranges::any_of(input->untyped_columns(), is_it))
         column = column->WithType(arrow::null());
     }
   }

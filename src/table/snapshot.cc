@@ -3,8 +3,10 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/arithmetic.h"
+#include "base/letter_case.h"
 #include "table/file/columns.h"
 #include "table/reading/table_file.h"
 
@@ -18,6 +20,39 @@ constexpr int kMostRangeFiles = 256;
 int FileIndexAt(const Snapshot& snapshot, uint64_t position) {
   const auto& files = snapshot.files();
   return std::ranges::upper_bound(files, position, {}, &DataFile::first_position) - files.begin() - 1;
+}
+
+std::vector<std::string> NamesRead(const Snapshot& snapshot) {
+  std::vector<std::string> names{snapshot.vector_column()};
+  for (const std::string* schema : {&snapshot.attribute_schema(), &snapshot.filter_schema()}) {
+    if (!schema->empty())
+      std::ranges::move(table::SchemaFromBytes(*schema)->field_names(), std::back_inserter(names));
+  }
+  return names;
+}
+
+// Whether `b` takes no name that is a field in `a` for something else.
+bool ReadsFieldsAlike(const Snapshot& a, const Snapshot& b) {
+  return a.fields().empty() || std::ranges::all_of(NamesRead(b), [&](const std::string& name) {
+           const FieldPath* first = table::FieldNamed(a, name);
+           const FieldPath* second = table::FieldNamed(b, name);
+           return first == nullptr ||
+                  (second != nullptr && first->has_twin() == second->has_twin() &&
+                   std::ranges::equal(first->steps(), second->steps(), AreAlikeButForCase));
+         });
+}
+
+// The path begins at these two columns.
+bool MapsFieldAlike(table::FieldPtr first, table::FieldPtr second, const FieldPath& path) {
+  for (const std::string& step : path.steps() | std::views::drop(1)) {
+    if (!first->WithType(second->type())->Equals(second, /*check_metadata=*/true) ||
+        second->type()->id() != arrow::Type::STRUCT)
+      return false;
+    for (table::FieldPtr* outer : {&first, &second})
+      *outer = static_cast<const arrow::StructType&>(*(*outer)->type()).GetFieldByName(step);
+    if (!first || !second) return false;
+  }
+  return first->Equals(second, /*check_metadata=*/true);
 }
 
 }  // namespace
@@ -45,6 +80,11 @@ std::vector<std::string> UrlsOf(const TableSpec& spec) {
 
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
   return table::SchemaFromBytes(snapshot.attribute_schema());
+}
+
+std::string CarriedName(const Snapshot& snapshot, std::string attribute) {
+  if (table::FieldNamed(snapshot, attribute) != nullptr) std::ranges::replace(attribute, '.', '_');
+  return attribute;
 }
 
 std::vector<RowRange> PartsToRead(const Snapshot& snapshot) {
@@ -126,17 +166,27 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
 
 bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b) {
   if (!std::ranges::equal(a.twin_columns(), b.twin_columns())) return false;
+  if (!ReadsFieldsAlike(a, b) || !ReadsFieldsAlike(b, a)) return false;
   if (a.mapped_schema().empty() || b.mapped_schema().empty()) return a.mapped_schema() == b.mapped_schema();
   if (a.maps_by_field_id() != b.maps_by_field_id()) return false;
   const auto first = table::SchemaFromBytes(a.mapped_schema());
   const auto second = table::SchemaFromBytes(b.mapped_schema());
+  const std::vector<std::string> names = NamesRead(a);
   return std::ranges::all_of(first->fields(), [&](const auto& column) {
     // A name finds its column in any letter case, unless it has a twin.
     const bool is_twin = std::ranges::count(a.twin_columns(), column->name()) > 0;
     const int namesake =
         is_twin ? second->GetFieldIndex(column->name())
                 : table::FindColumn(*second, column->name(), b.spec().url(), /*in_any_script=*/true);
-    return namesake < 0 || second->field(namesake)->Equals(column, /*check_metadata=*/true);
+    if (namesake < 0 || second->field(namesake)->Equals(column, /*check_metadata=*/true)) return true;
+    // Of a struct that is not read whole, the other fields may change.
+    bool has_fields = false;
+    for (const FieldPath& path : a.fields()) {
+      if (path.steps(0) != column->name()) continue;
+      if (!MapsFieldAlike(column, second->field(namesake), path)) return false;
+      has_fields = true;
+    }
+    return has_fields && std::ranges::count(names, column->name()) == 0;
   });
 }
 

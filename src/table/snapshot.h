@@ -29,6 +29,8 @@ Snapshot OpenSnapshotWithoutVectors(Store& store, const TableSpec& spec, Pool& p
 
 // The id column, then TableSpec::columns, with the names and types that they have in the table.
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot);
+// What a result calls one of those, after its prefix. The field a.b becomes a_b.
+std::string CarriedName(const Snapshot& snapshot, std::string attribute);
 
 // The ranges in which a row may meet TableSpec::where, in ascending order, and their total size. With no
 // filter they cover all rows.

@@ -45,10 +45,10 @@ ResultColumns::ResultColumns(const JobSpec& job, const arrow::Schema& stored, co
     : job_(job), query_id_type_(IdTypeOf(queries)), base_id_type_(IdTypeOf(base)) {
   std::vector<std::string> names{"query_id", "rank", "base_id", "score"};
   for (int i = 1; i <= job_.queries().columns_size(); ++i) {
-    names.push_back("query_" + AttributeSchema(queries)->field(i)->name());
+    names.push_back("query_" + CarriedName(queries, AttributeSchema(queries)->field(i)->name()));
   }
   for (int i = 1; i <= job_.base().columns_size(); ++i) {
-    names.push_back("base_" + AttributeSchema(base)->field(i)->name());
+    names.push_back("base_" + CarriedName(base, AttributeSchema(base)->field(i)->name()));
   }
   arrow::FieldVector fields = stored.fields();
   if (job_.has_partition()) {

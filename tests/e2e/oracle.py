@@ -117,6 +117,12 @@ def make_table(vectors, ids=None, **columns):
     return pa.table({"id": np.arange(len(vectors)) if ids is None else ids, "vector": vector, **columns})
 
 
+def write_arrow(table, path, compression=None):
+    options = pa.ipc.IpcWriteOptions(compression=compression)
+    with pa.ipc.new_file(path, table.schema, options=options) as file:
+        file.write_table(table, max_chunksize=70)
+
+
 def write_inputs(folder, queries, base, out="out", row_group_size=200):
     """Writes both tables, and returns the start of a join's arguments."""
     pq.write_table(queries, folder / "queries.parquet", row_group_size=row_group_size)

@@ -1,7 +1,10 @@
 """A frame's labels give the right rows, or a refusal whose hint does."""
 
+import duckdb
 import numpy as np
 import pandas as pd
+import polars as pl
+import pyarrow as pa
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
 
@@ -85,3 +88,20 @@ def test_vectors_that_arrow_cannot_hold_are_not_passed_over():
     base = pd.DataFrame({"id": range(len(BASE)), "text": [*BASE[1:].tolist(), "n/a"], "image": list(BASE)})
     with pytest.raises(nearjoin.InputError, match="base cannot be read"):
         nearjoin.join(QUERIES, base)
+
+
+@pytest.mark.parametrize("library", ["pandas", "polars", "arrow", "duckdb"])
+def test_keywords_name_fields_of_structs(library):
+    cells = [{"key": 10 + row, "emb": [1.0, row], "shop": {"mcc": row % 2}} for row in range(4)]
+    rows = pa.table({"item": cells})
+    frame = {
+        "pandas": pa.Table.to_pandas,
+        "polars": pl.from_arrow,
+        "arrow": pa.table,
+        "duckdb": duckdb.from_arrow,
+    }
+    names = {"id_column": "item.key", "vector_column": "item.emb", "match_on": "item.shop.mcc"}
+    table = frame[library](rows)
+    found = nearjoin.join(table, table, exclude_self=True, base_columns="item.shop.mcc", **names).to_arrow()
+    pairs = found.sort_by("query_id").select(["base_id", "base_item_shop_mcc"]).to_pydict()
+    assert pairs == {"base_id": [12, 13, 10, 11], "base_item_shop_mcc": [0, 1, 0, 1]}

@@ -366,16 +366,38 @@ def test_what_cannot_be_read_is_refused_by_name(tmp_path, suffix, entry, cause):
         nearjoin.join(QUERIES, table)
 
 
-def test_nested_fields_take_no_filter_and_no_default(tmp_path):
-    rows = ROWS.append_column("place", [[{"shop": int(id_)} for id_ in IDS]])
+def test_nested_fields_take_a_filter_but_no_default(tmp_path):
+    rows = ROWS.append_column("place", [[{"shop": int(id_), "town": "x"} for id_ in IDS]])
     (table := new_table(tmp_path, rows.schema)).append(rows)
-    with pytest.raises(nearjoin.UsageError, match=r"nested field 'place\.shop'"):
-        nearjoin.join(QUERIES, table.scan("place.shop < 9"))
-    assert_reads(table.scan("place.shop < 9").to_arrow_batch_reader(), rows.slice(0, 9))
+    assert_reads(table.scan("place.shop < 9"), ROWS.slice(0, 9))
+    assert_reads(table.scan("place.shop < 9", ("id", "vector", "shop")), ROWS.slice(0, 9))
+    with pytest.raises(nearjoin.UsageError, match=r"the field 'place\.shop', which the scan leaves out"):
+        nearjoin.join(QUERIES, table.scan("place.shop < 9", ("id", "vector", "place.town")))
     table.update_schema().add_column(("place", "floor"), types.LongType(), default_value=1).commit()
     assert_reads(table, ROWS)
-    with pytest.raises(nearjoin.InputError, match="holds a default value within a struct"):
-        nearjoin.join(QUERIES, table, base_columns="place")
+    assert_reads(table.scan("place.shop < 9"), ROWS.slice(0, 9))
+    for name in ("place", "place.floor"):
+        with pytest.raises(nearjoin.InputError, match="holds a default value within a struct"):
+            nearjoin.join(QUERIES, table, base_columns=name)
+
+
+def test_fields_are_found_by_their_ids(tmp_path):
+    def nested(rows, **fields):
+        return pa.table(
+            {"item": pa.table({"key": rows["id"], "emb": rows["vector"], **fields}).to_struct_array()}
+        )
+
+    early, late = ROWS.slice(0, 9), ROWS.slice(9)
+    first = nested(early, price=early["id"], gone=early["id"])
+    (table := new_table(tmp_path, first.schema)).append(first)
+    table.update_schema().rename_column("item.price", "cost").delete_column("item.gone").commit()
+    table.update_schema().add_column(("item", "price"), types.LongType()).commit()
+    table.append(nested(late, cost=late["id"], price=late["id"]))
+    table.update_schema().rename_column("item", "thing").commit()
+    names = {"base_id_column": "thing.key", "base_vector_column": "thing.emb"}
+    found = nearjoin.join(QUERIES, table, k=len(ROWS), base_columns=["thing.cost", "thing.price"], **names)
+    carried = found.to_arrow().select(["base_id", "base_thing_cost", "base_thing_price"]).to_pylist()
+    assert {tuple(row.values()) for row in carried} == {(id_, id_, id_ if id_ >= 9 else None) for id_ in IDS}
 
 
 def test_a_cluster_refuses_a_damaged_listing_and_goes_on(tmp_path, cluster):

@@ -12,7 +12,7 @@ from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import BinaryType, FixedType
 
 from nearjoin._errors import UsageError
-from nearjoin._iceberg.columns import declare
+from nearjoin._iceberg.columns import declare, paths
 from nearjoin._iceberg.files import PlannedFile, plan_files
 from nearjoin._iceberg.places import COPY_HINT, ON_S3, is_table, place
 from nearjoin._iceberg.values import as_condition, as_text
@@ -74,12 +74,19 @@ def _translate_filter(scan: Any, fields: dict[int, Any]) -> str | None:
     latest = scan.table_metadata.schema()
 
     def name_of(field: Any) -> str:
-        if field not in latest.fields:
-            path = latest.find_column_name(field.field_id)
-            raise UsageError(f"a scan's filter cannot name the nested field {path!r}", COPY_HINT)
-        if any(other.name == field.name for other in fields.values()):
-            field = field.model_copy(update={"name": f"{field.name} ({field.field_id})"})
-        return str(fields.setdefault(field.field_id, field).name)
+        column = next(each for each in latest.fields if field.field_id in dict(paths([each])))
+        if any(other.name == column.name for other in fields.values()):
+            column = column.model_copy(update={"name": f"{column.name} ({column.field_id})"})
+        fields.setdefault(column.field_id, column)
+        names = dict(paths(fields.values()))
+        name = names.get(field.field_id, "")
+        if field not in latest.fields and [each.lower() for each in names.values()].count(name.lower()) != 1:
+            raise UsageError(
+                f"a scan's filter names the field {latest.find_column_name(field.field_id)!r}, "
+                "which the scan leaves out of its struct, or which has a namesake",
+                COPY_HINT,
+            )
+        return name
 
     test = bind(latest, scan.row_filter, scan.case_sensitive)
     return None if test == AlwaysTrue() else as_condition(test, name_of)

@@ -10,7 +10,6 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
-#include "base/letter_case.h"
 #include "table/file/file_errors.h"
 #include "table/file/pandas_note.h"
 #include "table/file/vector_sink.h"
@@ -21,7 +20,6 @@ namespace {
 
 using arrow::Type;
 
-constexpr size_t kMostNamed = 8;
 constexpr size_t kMostNameBytes = 256;  // std::regex recurses on long text.
 constexpr const char* kNameTheType =
     "pass --vector-type with one of bfloat16, float16, float32, int8 or bits";
@@ -31,15 +29,6 @@ arrow::FieldVector Select(const arrow::Schema& schema, const Predicate& wanted) 
   arrow::FieldVector found;
   std::ranges::copy_if(schema.fields(), std::back_inserter(found), [&](const auto& f) { return wanted(*f); });
   return found;
-}
-
-std::string Names(const arrow::FieldVector& fields) {
-  std::string names;
-  for (size_t i = 0; i < std::min(fields.size(), kMostNamed); ++i) {
-    names += (i > 0 ? ", " : "") + Quote(fields[i]->name());
-  }
-  return fields.size() > kMostNamed ? std::format("{} and {} more", names, fields.size() - kMostNamed)
-                                    : names;
 }
 
 // What a column's vectors are made of, and whether they have shape (1, d).
@@ -134,22 +123,20 @@ Error NoColumn(const std::string& name, const std::string& url, const std::strin
   return {ErrorKind::kInput, std::format("{} has no column {}", url, Quote(name)), hint};
 }
 
-}  // namespace
-
-int FindColumn(const arrow::Schema& schema, const std::string& name, const std::string& url,
-               bool in_any_script) {
-  const auto are_alike = in_any_script ? AreAlikeButForCase : arrow::internal::AsciiEqualsCaseInsensitive;
-  auto found = Select(schema, [&](const arrow::Field& column) { return column.name() == name; });
-  if (found.empty()) {
-    found = Select(schema, [&](const auto& column) { return are_alike(column.name(), name); });
-  }
-  if (found.size() > 1) {
-    throw Error(ErrorKind::kInput,
-                std::format("{} has several columns that could be {}: {}", url, Quote(name), Names(found)),
-                "name one exactly, or rename the others");
-  }
-  return found.empty() ? -1 : schema.GetFieldIndex(found[0]->name());
+// Does nothing unless the name begins with that of a column, and a dot.
+void RefuseMissingField(const arrow::Schema& schema, const std::string& name, const std::string& url) {
+  const ColumnTree tree(schema);
+  const ColumnTree::Reach reach = tree.Approach(name, url);
+  if (reach.column < 0 || reach.is_whole) return;
+  const FieldPtr outer = tree.Flat(reach.column);
+  if (const arrow::FieldVector fields = tree.FlatFieldsOf(reach.column); !fields.empty())
+    throw NoColumn(name, url, std::format("the fields of {} are {}", Quote(outer->name()), Names(fields)));
+  throw NoColumn(name, url,
+                 std::format("{} has type {}, and only a struct has fields; the choices are {}",
+                             Quote(outer->name()), Quote(outer->type()->ToString()), Names(tree.AllFlat())));
 }
+
+}  // namespace
 
 bool HoldsOnlyNulls(const arrow::Field& column) {
   TypePtr type = PlainType(column.type());
@@ -175,6 +162,9 @@ void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, cons
         column, url, std::format("--vector-type {} does not read such lists", NameOf(type)),
         "it is for binary columns; bfloat16 also reads lists of 16-bit integers, and bits lists of bytes");
   }
+  const ColumnTree tree(arrow::Schema({column.Copy()}));
+  if (const auto fields = VectorColumns(arrow::Schema(tree.AllFlat()), {}); !fields.empty())
+    throw WrongType(column, url, "a vector is a list", "pass --vector-column with one of " + Names(fields));
   throw WrongType(column, url, "a vector is a list of floats, or of integers other than uint32 and uint64",
                   arrow::is_base_binary_like(PlainType(column.type())->id())
                       ? "parse each value into a list of float32 first"
@@ -228,14 +218,17 @@ bool AreComparableIds(const arrow::Field& a, const arrow::Field& b) {
 std::string ChooseVectorColumn(const arrow::Schema& schema, const TableSpec& spec, const std::string& url) {
   const bool named = !spec.vector_column().empty();
   const std::string name = named ? spec.vector_column() : "vector";
-  if (const int column = FindColumn(schema, name, url); column >= 0) return schema.field(column)->name();
-  const arrow::FieldVector likely = VectorColumns(schema, spec);
+  if (const FieldPtr column = FindFlat(schema, name, url)) return column->name();
+  RefuseMissingField(schema, name, url);
+  arrow::FieldVector likely = VectorColumns(schema, spec);
   if (likely.size() == 1 && !named) {
     arrow::FieldVector choices = RivalsOf(*likely[0], schema);
     if (choices.empty() && !IsNamedAsSomethingElse(*likely[0])) return likely[0]->name();
     choices.push_back(likely[0]);
     throw NoColumn(name, url, "pass --vector-column with one of " + Names(choices));
   }
+  // A field is only ever suggested.
+  if (likely.empty()) likely = VectorColumns(arrow::Schema(ColumnTree(schema).AllFlat()), spec);
   if (!likely.empty()) throw NoColumn(name, url, "pass --vector-column with one of " + Names(likely));
   if (const auto binary =
           Select(schema, [&](const auto& column) { return IsBinary(column) && !IsIdColumn(column, spec); });
@@ -252,7 +245,8 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
   if (spec.row_ids()) return std::nullopt;
   const bool named = !spec.id_column().empty();
   const std::string name = named ? spec.id_column() : "id";
-  if (const int column = FindColumn(schema, name, url); column >= 0) return schema.field(column)->name();
+  if (const FieldPtr column = FindFlat(schema, name, url)) return column->name();
+  RefuseMissingField(schema, name, url);
   if (schema.num_fields() == 1 && !named) {
     const std::optional<RangeIndex> lost = NamedRangeIndex(schema);
     if (!lost || lost->name == schema.field(0)->name()) return std::nullopt;
@@ -261,8 +255,8 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
                             url, Quote(lost->name)),
                 "write the frame after reset_index(), or pass --row-ids to number the rows");
   }
-  arrow::FieldVector likely =
-      Select(schema, [](const arrow::Field& column) { return CanBeId(column.type()); });
+  arrow::FieldVector likely = Select(arrow::Schema(ColumnTree(schema).AllFlat()),
+                                     [](const arrow::Field& column) { return CanBeId(column.type()); });
   std::ranges::stable_partition(likely, [](const auto& column) {
     const std::string lower = arrow::internal::AsciiToLower(column->name());
     return lower.ends_with("id") || lower.ends_with("key") || lower.find("index") != std::string::npos;
@@ -275,6 +269,7 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
 }
 
 void RefuseMissingColumn(const arrow::Schema& schema, const std::string& name, const std::string& url) {
+  RefuseMissingField(schema, name, url);
   throw NoColumn(name, url, "its columns are " + Names(schema.fields()));
 }
 

@@ -7,16 +7,11 @@
 #include <optional>
 #include <string>
 
+#include "table/file/column_tree.h"
 #include "table/file/types.h"
 #include "table/snapshot.pb.h"
 
 namespace nearjoin::table {
-
-// The column of that name, or else of that name in another letter case; -1 if there is none.
-// Throws kInput, naming `url`, if there are several. Beyond ASCII two cases often name two things, as δ and Δ
-// do, so those letters are folded only for a caller who can tell.
-int FindColumn(const arrow::Schema& schema, const std::string& name, const std::string& url,
-               bool in_any_script = false);
 
 // Throws kInput unless the column has vectors that can be read as `type`.
 void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, const std::string& url);

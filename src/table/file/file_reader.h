@@ -1,4 +1,4 @@
-// One input file, whatever its format. Columns are numbered as in schema(), and rows as stored.
+// One input file, whatever its format. Columns are numbered as in columns(), and rows as stored.
 // Any exception but Error means that the file is damaged: see NamingFile.
 #pragma once
 
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/arithmetic.h"
+#include "table/file/column_tree.h"
 #include "table/file/file_bytes.h"
 #include "table/file/vector_sink.h"
 #include "table/snapshot.pb.h"
@@ -72,6 +73,9 @@ class FileReader {
   virtual const std::shared_ptr<arrow::Schema>& schema() const = 0;
   virtual uint64_t rows() const = 0;
 
+  const ColumnTree& columns() const { return columns_ ? *columns_ : columns_.emplace(*schema()); }
+  FieldPtr field(int column) const { return columns().Flat(column); }
+
   // What a snapshot must know of the file. Later readers get the seek points back in their DataFile.
   virtual Survey TakeSurvey(const SurveyRequest& request) = 0;
 
@@ -93,6 +97,9 @@ class FileReader {
   }
   // While it is on, ReadColumn keeps each column's latest large page for the next call.
   virtual void KeepPages(bool /*is_on*/) {}
+
+ private:
+  mutable std::optional<ColumnTree> columns_;
 };
 
 }  // namespace nearjoin::table

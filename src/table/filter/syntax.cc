@@ -131,9 +131,10 @@ class Parser {
   Operand TakeOperand() {
     if (auto term = is_of_pairs_ ? TakeTerm() : std::nullopt) return *std::move(term);
     if (rest_.starts_with('\'')) return {Operand::kText, TakeQuoted()};
-    if (rest_.starts_with('"') || rest_.starts_with('`')) return Column(TakeQuoted());
     if (auto number = TakeNumber()) return {Operand::kNumber, std::move(*number)};
     const std::string word(Word());
+    if (IsAtQuotedName() || (!word.empty() && rest_.substr(word.size()).starts_with('.')))
+      return Column(TakeName());
     const std::string upper = absl::AsciiStrToUpper(word);
     if (word.empty() || std::ranges::count(kKeywords, upper) > 0) Refuse("a column or a value");
     Skip(word.size());
@@ -187,16 +188,28 @@ class Parser {
     const bool is_of_query = TakeWord("query");
     if (!is_of_query && !TakeWord("base")) return false;
     if (!Take(".")) Refuse("a point and a column's name");
-    std::string name(Word());
-    if (rest_.starts_with('"') || rest_.starts_with('`')) {
-      name = TakeQuoted();
-    } else {
-      Skip(name.size());
-    }
+    const std::string name = TakeName();
     if (name.empty()) Refuse("a column's name");
     term.side = is_of_query ? Term::kQuery : Term::kBase;
     term.column = columns_of_side_[term.side].PlaceOf(name);
     return true;
+  }
+
+  bool IsAtQuotedName() const { return rest_.starts_with('"') || rest_.starts_with('`'); }
+
+  // A column's, or with dots a field's. Each step may have quotes of its own.
+  std::string TakeName() {
+    std::string name;
+    for (;; name += '.') {
+      if (IsAtQuotedName()) {
+        name += TakeQuoted();
+      } else {
+        if (Word().empty()) Refuse(name.empty() ? "a column's name" : "a field's name");
+        name += Word();
+        Skip(Word().size());
+      }
+      if (!Take(".")) return name;
+    }
   }
 
   void AddStep(const std::string& function, Term& term) {

@@ -48,14 +48,30 @@ class MessageQueue : public arrow::ipc::MessageReader {
   std::deque<std::unique_ptr<Message>> messages_;
 };
 
+std::shared_ptr<arrow::ArrayData> WithOnlyChild(const arrow::ArrayData& outer,
+                                                std::shared_ptr<arrow::ArrayData> child) {
+  auto changed = outer.Copy();
+  changed->type = outer.type->id() == arrow::Type::STRUCT ? arrow::struct_({arrow::field("", child->type)})
+                                                          : WithChildren(outer.type, {child->type});
+  changed->child_data = {std::move(child)};
+  return changed;
+}
+
+// The column with only the field at these places, so that no other gets read.
+std::shared_ptr<arrow::ArrayData> Alone(const arrow::ArrayData& column, std::span<const int> places) {
+  if (places.empty()) return column.Copy();
+  return WithOnlyChild(column, Alone(*column.child_data.at(places[0]), places.subspan(1)));
+}
+
 // Flat lists with nulls for their values, so that only their offsets get read. Null for other shapes.
-std::shared_ptr<arrow::ArrayData> WithoutValues(const arrow::ArrayData& vectors) {
+std::shared_ptr<arrow::ArrayData> WithoutValues(const arrow::ArrayData& vectors, size_t depth) {
+  if (depth > 0) {
+    const auto inner = WithoutValues(*vectors.child_data[0], depth - 1);
+    return inner ? WithOnlyChild(vectors, inner) : nullptr;
+  }
   if (!arrow::is_list(vectors.type->id()) || !arrow::is_numeric(vectors.child_data[0]->type->id()))
     return nullptr;
-  auto shapes = vectors.Copy();
-  shapes->type = WithChildren(vectors.type, {arrow::null()});
-  shapes->child_data[0] = arrow::NullArray(vectors.child_data[0]->length).data();
-  return shapes;
+  return WithOnlyChild(vectors, arrow::NullArray(vectors.child_data[0]->length).data());
 }
 
 // A file holds a stream, so both are read by going from message to message.
@@ -116,7 +132,7 @@ class IpcFile : public FileReader {
     const SeekPoints& points = points_[kBatches];
     const int last = std::ranges::lower_bound(points.before(), sink.end()) - points.before().begin();
     const uint64_t row_bytes =
-        IsBinary(*schema_->field(column)) ? sink.binary_bytes() : VectorBytes(column, sink.length());
+        IsBinary(*field(column)) ? sink.binary_bytes() : VectorBytes(column, sink.length());
     bytes_.KeepIfWorthwhile(points.offsets(PointAt(sink.first())), points.offsets(last),
                             (sink.end() - sink.first()) * row_bytes);
     ForEachBatch(column, sink.first(), sink.end(), [&](const Piece& piece) {
@@ -125,9 +141,8 @@ class IpcFile : public FileReader {
       const uint64_t step =
           1 + 2 * bytes_.best_read_bytes() / std::max<uint64_t>({sizeof(float) * sink.length(), stored, 1});
       for (uint64_t done = 0; done < piece.count; done += step) {
-        const auto block =
-            piece.body.Cut(piece.array, piece.first + done, std::min(step, piece.count - done));
-        WriteVectors(*arrow::MakeArray(block), piece.first_in_file + done, sink);
+        WriteVectors(*piece.Cut(piece.array, done, std::min(step, piece.count - done)),
+                     piece.first_in_file + done, sink);
       }
     });
   }
@@ -135,12 +150,11 @@ class IpcFile : public FileReader {
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
     Lengths lengths;
     ForEachBatch(column, first, first + count, [&](const Piece& piece) {
-      const auto shapes = WithoutValues(piece.array);
+      const auto shapes = WithoutValues(piece.array, piece.depth);
       const uint64_t step = shapes ? piece.count : kSampledVectors;
       for (uint64_t done = 0; done < piece.count; done += step) {
-        const auto block = piece.body.Cut(shapes ? *shapes : piece.array, piece.first + done,
-                                          std::min(step, piece.count - done));
-        AppendLengths(*arrow::MakeArray(block), lengths);
+        AppendLengths(*piece.Cut(shapes ? *shapes : piece.array, done, std::min(step, piece.count - done)),
+                      lengths);
       }
       bodies_.clear();
     });
@@ -149,16 +163,20 @@ class IpcFile : public FileReader {
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     arrow::ArrayVector arrays;
-    ForEachBatch(column, first, first + count, [&](const Piece& piece) {
-      arrays.push_back(arrow::MakeArray(piece.body.Cut(piece.array, piece.first, piece.count)));
-    });
+    ForEachBatch(column, first, first + count,
+                 [&](const Piece& piece) { arrays.push_back(piece.Cut(piece.array, 0, piece.count)); });
     return arrays;
   }
 
  private:
   struct Piece {
+    std::shared_ptr<arrow::Array> Cut(const arrow::ArrayData& laid_out, uint64_t from, uint64_t rows) const {
+      return Innermost(arrow::MakeArray(body.Cut(laid_out, first + from, rows)), depth);
+    }
+
     const BatchBody& body;
-    const arrow::ArrayData& array;
+    const arrow::ArrayData& array;  // A field is in its structs, and alone there.
+    size_t depth;
     uint64_t first;
     uint64_t count;
     uint64_t first_in_file;
@@ -231,7 +249,7 @@ class IpcFile : public FileReader {
   }
 
   uint64_t VectorBytes(int column, uint64_t dims) const {
-    return dims * arrow::bit_width(VectorElement(*schema_->field(column))) / 8;
+    return dims * arrow::bit_width(VectorElement(*field(column))) / 8;
   }
 
   // Compressed bodies are held whole, however little of them is wanted.
@@ -247,6 +265,7 @@ class IpcFile : public FileReader {
   template <typename Visit>
   void ForEachBatch(int column, uint64_t begin, uint64_t end, const Visit& visit) {
     const SeekPoints& points = points_[kBatches];
+    const std::vector<int> places = columns().PlacesOf(column);
     const int point = PointAt(begin);
     // Bodies wait for the other columns of the same rows, and no longer.
     const uint64_t stop =
@@ -258,7 +277,8 @@ class IpcFile : public FileReader {
       if (const uint64_t from = std::max(row, begin), to = std::min(row + frame.rows, end); from < to) {
         DropBodies(0, offset - std::min(offset, BytesTogether()));
         DropBodies(offset + BytesTogether(), UINT64_MAX);
-        visit(Piece{BodyOf(frame), *LayOut(frame, column), from - row, to - from, from});
+        const auto array = Alone(*LayOut(frame, places[0]), std::span(places).subspan(1));
+        visit(Piece{BodyOf(frame), *array, places.size() - 1, from - row, to - from, from});
       }
       offset = frame.end();
       row += frame.rows;
@@ -273,7 +293,7 @@ class IpcFile : public FileReader {
       }
     };
     for (uint64_t row = 0; row < rows() && lengths.empty(); row += kSampledVectors) sample(row);
-    if (rows() > kSampledVectors && schema_->field(column)->type()->id() != arrow::Type::FIXED_SIZE_LIST)
+    if (rows() > kSampledVectors && field(column)->type()->id() != arrow::Type::FIXED_SIZE_LIST)
       sample(rows() - kSampledVectors);
     return lengths;
   }
@@ -291,7 +311,7 @@ class IpcFile : public FileReader {
 
   // Rows of varying size are measured in a few places, and given room to spare.
   uint64_t MemoryOf(int column) {
-    const TypePtr type = HeldType(schema_->field(column)->type());
+    const TypePtr type = HeldType(field(column)->type());
     if (arrow::is_fixed_width(type->id())) return rows() * (std::max(type->byte_width(), 8) + 1);
     const uint64_t count = std::min(rows(), kSampledRows);
     uint64_t most = 0;

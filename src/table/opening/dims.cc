@@ -28,8 +28,7 @@ LengthCounts LengthsIn(const Snapshot& snapshot, const StoredStretch& stretch) {
   }
   LengthCounts dims;
   for (const auto& [length, rows] : counts)
-    dims[DimsOf(length, *stretch.file.reader().schema()->field(column), snapshot.spec().vector_type())] +=
-        rows;
+    dims[DimsOf(length, *stretch.file.reader().field(column), snapshot.spec().vector_type())] += rows;
   dims.erase(0);
   return dims;
 }

@@ -20,7 +20,7 @@ constexpr uint64_t kStepRows = 1 << 16;
 
 // What each row must have. A spelling that is unknown here may stand for any one value.
 ScalarPtr ValueSpelled(const std::string& text, FileReader& reader, int column) {
-  TypePtr type = HeldType(reader.schema()->field(column)->type());
+  TypePtr type = HeldType(reader.field(column)->type());
   if (type->id() == arrow::Type::NA) type = arrow::large_utf8();
   const auto first = [&] {
     return Expect(Conform(*reader.ReadColumn(column, 0, 1).front(), type)->GetScalar(0));
@@ -87,9 +87,8 @@ void RequireFolderFitsRows(const TableFile& file, const std::string& name,
                            const std::optional<std::string>& text) {
   const int column = file.reader().rows() > 0 ? file.Find(name) : -1;
   if (column < 0) return;
-  const ScalarPtr value =
-      text ? ValueSpelled(*text, file.reader(), column)
-           : arrow::MakeNullScalar(HeldType(file.reader().schema()->field(column)->type()));
+  const ScalarPtr value = text ? ValueSpelled(*text, file.reader(), column)
+                               : arrow::MakeNullScalar(HeldType(file.reader().field(column)->type()));
   if (StatisticsProveAll(file.reader(), column, value) || AllRowsHave(file.reader(), column, value)) return;
   Refuse(file, name, text.value_or("NULL"));
 }

@@ -242,17 +242,20 @@ class SnapshotOpener {
     std::vector<std::string> names = columns_.attributes;
     if (!columns_.vector.empty()) names.push_back(columns_.vector);
     names.insert(names.end(), filter_columns_.begin(), filter_columns_.end());
+    const ColumnTree tree(*declared.schema);
     arrow::FieldVector read;
     for (const std::string& name : names) {
-      const FieldPtr column = columns_.Declared(name);
-      if (!column || std::ranges::count(read, column) > 0) continue;
-      if (const auto what = WhatIsUnreadable(declared.format, *column)) {
+      const int column = tree.Find(name, columns_.schema_url);
+      if (column < 0) continue;
+      if (const auto what = WhatIsUnreadable(declared.format, *tree.Flat(column))) {
         throw Error(ErrorKind::kInput,
                     std::format("column {} of {} holds {}, which nearjoin cannot read", Quote(name),
                                 spec_.url(), *what),
                     "leave the column out, and join it to the result by id afterwards");
       }
-      read.push_back(column);
+      const std::vector<int> places = tree.PlacesOf(column);
+      if (std::ranges::count(read, tree.Flat(places[0])) == 0) read.push_back(tree.Flat(places[0]));
+      if (places.size() > 1) *snapshot_.add_fields() = tree.PathOf(column);
     }
     for (const std::string& name : TwinColumns(*declared.schema)) snapshot_.add_twin_columns(name);
     if (declared.column_mapping == delta::ColumnMapping::kNone) return;
@@ -299,6 +302,7 @@ class SnapshotOpener {
     RequireFilterColumns();
     SettleAttributes();
     spellings_.RequireClear(columns_, listing_, facts_);
+    for (const FieldPath& path : spellings_.Fields(store_, columns_, facts_)) *snapshot_.add_fields() = path;
     NumberRows();
   }
 
@@ -310,7 +314,7 @@ class SnapshotOpener {
     file.set_rows(opened.reader().rows() - opened.deleted().size());
     RequireFilteredFoldersFit(listing_.files[index], opened);
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
-    spellings_.Note(*opened.reader().schema(), facts);
+    spellings_.Note(opened.reader().columns(), facts);
     for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
     if (snapshot_.filters_rows()) {
       for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
@@ -377,25 +381,28 @@ class SnapshotOpener {
   // In a declared table, a file from before a column was added holds nulls for it.
   int FindNeeded(const TableFile& opened, const std::string& name) const {
     const int column = opened.Find(name);
-    if (column < 0 && !IsDeclared())
+    if (column >= 0 || IsDeclared()) return column;
+    // A struct of nothing but nulls may have no type.
+    const int outer = opened.reader().columns().Approach(name, opened.file().url()).column;
+    if (outer < 0 || opened.reader().field(outer)->type()->id() != arrow::Type::NA)
       RefuseMissingColumn(*opened.reader().schema(), name, opened.file().url());
     return column;
   }
 
   void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
-    const arrow::Schema& schema = *opened.reader().schema();
-    uint64_t rows = opened.reader().rows();
+    const FileReader& reader = opened.reader();
+    uint64_t rows = reader.rows();
     const bool has_vectors = !columns_.vector.empty() && FindNeeded(opened, columns_.vector) >= 0;
     SurveyRequest request{.vector_column = has_vectors ? opened.FindVectors(columns_.vector) : -1,
                           .spacing_bytes = spacing_bytes_,
                           .is_one_of_few = file.size() * kFewFiles >= wanted_bytes_};
     if (request.vector_column >= 0) {
-      RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
-      const arrow::Type::type element = VectorElement(*schema.field(request.vector_column));
+      RequireVectors(*reader.field(request.vector_column), spec_.vector_type(), file.url());
+      const arrow::Type::type element = VectorElement(*reader.field(request.vector_column));
       facts.set_is_double(NeedsDouble(element));
       if (spec_.vector_type() == TableSpec::BITS) facts.set_bits_are_signed(element == arrow::Type::INT8);
     }
-    if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(schema, spec_, file.url())) {
+    if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(*reader.schema(), spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
     }
     for (const RowRange& part : facts.ruled_out()) {
@@ -413,11 +420,11 @@ class SnapshotOpener {
         column = is_id || columns_.vector.empty() ? FindNeeded(opened, name) : opened.Find(name);
       }
       facts.add_attributes(
-          column < 0 ? "" : SchemaToBytes({arrow::field(name, PlainType(schema.field(column)->type()))}));
+          column < 0 ? "" : SchemaToBytes({arrow::field(name, PlainType(reader.field(column)->type()))}));
       if (column >= 0) request.attribute_columns.push_back(column);
       if (is_id) request.id_column = column;
       if (column < 0) attribute_bytes += rows * (sizeof(int64_t) + 1);
-      if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
+      if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*reader.field(column), file.url());
     }
     for (const std::string& name : filter_columns_) {
       if (const int column = snapshot_.filters_rows() ? opened.Find(name) : -1; column >= 0)
@@ -426,7 +433,7 @@ class SnapshotOpener {
 
     const Survey survey = opened.reader().TakeSurvey(request);
     for (const auto& [length, count] : survey.lengths)
-      (*facts.mutable_lengths())[DimsOf(length, *schema.field(request.vector_column), spec_.vector_type())] +=
+      (*facts.mutable_lengths())[DimsOf(length, *reader.field(request.vector_column), spec_.vector_type())] +=
           count;
     facts.set_attribute_bytes(attribute_bytes + survey.attribute_bytes);
     facts.set_id_bytes(survey.id_bytes);

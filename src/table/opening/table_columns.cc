@@ -41,8 +41,9 @@ bool TakeFirstFile(Listing& listing, TableColumns& columns) {
   columns.schema = listing.first_file->schema;
   if (!listing.first_file->url.empty()) columns.schema_url = listing.first_file->url;
   // Some writers keep a partition column in the files too, and with its true type.
-  std::erase_if(listing.partition_columns,
-                [&](const FieldPtr& column) { return columns.Declared(column->name()) != nullptr; });
+  std::erase_if(listing.partition_columns, [&](const FieldPtr& column) {
+    return FindColumn(*columns.schema, column->name(), columns.schema_url) >= 0;
+  });
   for (const FieldPtr& column : listing.partition_columns) {
     columns.schema = Unwrap(columns.schema->AddField(columns.schema->num_fields(), column));
   }
@@ -107,16 +108,16 @@ void LearnColumns(Store& store, const TableSpec& spec, Listing& listing) {
     TypeColumnsOfNulls(store, spec, std::span(order).first(wanted), listing);
 }
 
-FieldPtr TableColumns::Declared(const std::string& name) const {
-  const int column = FindColumn(*schema, name, schema_url);
-  return column < 0 ? nullptr : schema->field(column);
-}
+FieldPtr TableColumns::Declared(const std::string& name) const { return FindFlat(*schema, name, schema_url); }
 
 FieldPtr TableColumns::FindInOtherFiles(Store& store, const std::string& name) const {
+  const auto other = OtherSchemaWith(store, name);
+  return other ? FindFlat(*other, name, schema_url) : nullptr;
+}
+
+std::shared_ptr<arrow::Schema> TableColumns::OtherSchemaWith(Store& store, const std::string& name) const {
   for (const ListedFile& listed : other_files) {
-    const auto stored = SchemaOf(store, listed);
-    if (const int column = FindColumn(*stored, name, listed.object.url); column >= 0)
-      return stored->field(column);
+    if (auto stored = SchemaOf(store, listed); FindFlat(*stored, name, listed.object.url)) return stored;
   }
   return nullptr;
 }

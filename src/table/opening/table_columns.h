@@ -8,17 +8,18 @@
 #include <string>
 #include <vector>
 
+#include "table/file/column_tree.h"
 #include "table/listing/listing.h"
 
 namespace nearjoin::table {
 
-using FieldPtr = std::shared_ptr<arrow::Field>;
-
 struct TableColumns {
-  // Null if there is no such column.
+  // Null if there is no such column or field.
   FieldPtr Declared(const std::string& name) const;
   // The same for a column that no file which the job reads has. It opens some of the others, newest first.
   FieldPtr FindInOtherFiles(Store& store, const std::string& name) const;
+  // The columns of the file in which that finds it, or null.
+  std::shared_ptr<arrow::Schema> OtherSchemaWith(Store& store, const std::string& name) const;
 
   std::shared_ptr<arrow::Schema> schema;  // Partition columns included.
   std::string schema_url;

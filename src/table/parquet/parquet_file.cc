@@ -80,7 +80,7 @@ class ParquetFile : public FileReader {
     auto unread = request.unread.begin();
     std::tuple<uint64_t, int, int> largest_column_pages;
     const auto note_pages = [&](int column, int group) {
-      for (const int leaf : LeavesOf(manifest_.schema_fields[column]))
+      for (const int leaf : LeavesOf(Stored(column)))
         largest_column_pages =
             std::max(largest_column_pages, std::tuple(MeanPageBytes(group, leaf), group, leaf));
     };
@@ -116,7 +116,7 @@ class ParquetFile : public FileReader {
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
     uint64_t page_bytes = 0;
-    const bool is_list = !IsBinary(*schema_->field(request.vector_column));
+    const bool is_list = !IsBinary(*field(request.vector_column));
     for (const auto& [bytes, group] : {largest_group, largest_pages}) {
       if (bytes > kUsualDecodingBytes)
         page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes(is_list));
@@ -130,10 +130,9 @@ class ParquetFile : public FileReader {
     std::vector<ValueBounds> bounds;
     while (bounds.size() + 1 < group_starts_.size()) {
       const auto& window = footer_.Around(static_cast<int>(bounds.size()));
-      std::ranges::move(BoundsOfGroups(*window.metadata, manifest_.schema_fields[column]),
-                        std::back_inserter(bounds));
+      std::ranges::move(BoundsOfGroups(*window.metadata, Stored(column)), std::back_inserter(bounds));
     }
-    for (ValueBounds& group : bounds) calendar_.Mend(group, manifest_.schema_fields[column].column_index);
+    for (ValueBounds& group : bounds) calendar_.Mend(group, Stored(column).column_index);
     return bounds;
   }
 
@@ -154,7 +153,7 @@ class ParquetFile : public FileReader {
     bool even = true;
     ForEachGroup(sink.first(), sink.end(), [&](int group, uint64_t first, uint64_t count) {
       if (!even) return;
-      if (IsBinary(*schema_->field(column))) return ReadBinary(group, leaf, first, count, sink);
+      if (IsBinary(*field(column))) return ReadBinary(group, leaf, first, count, sink);
       if (!HasFlatVectors(column, group)) {
         uint64_t row = group_starts_[group] + first;
         for (const auto& piece : ReadShapedVectors(column, group, first, count)) {
@@ -172,15 +171,14 @@ class ParquetFile : public FileReader {
 
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
     const int leaf = VectorLeaf(column);
-    const bool is_fixed = schema_->field(column)->type()->id() == arrow::Type::FIXED_SIZE_LIST;
+    const bool is_fixed = field(column)->type()->id() == arrow::Type::FIXED_SIZE_LIST;
     Lengths lengths;
     ForEachGroup(first, first + count, [&](int group, uint64_t from, uint64_t rows) {
       if (!HasFlatVectors(column, group)) return AppendShapedLengths(column, group, from, rows, lengths);
       if (const uint64_t mean = WholeMeanLength(group, leaf);
           is_fixed && mean > 0 &&
-          std::cmp_equal(
-              mean,
-              static_cast<const arrow::FixedSizeListType&>(*schema_->field(column)->type()).list_size())) {
+          std::cmp_equal(mean,
+                         static_cast<const arrow::FixedSizeListType&>(*field(column)->type()).list_size())) {
         return lengths.resize(lengths.size() + rows, mean);
       }
       ColumnChunk chunk = Chunk(group, leaf, false);
@@ -190,26 +188,29 @@ class ParquetFile : public FileReader {
   }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
-    const parquet::arrow::SchemaField& field = manifest_.schema_fields[column];
-    const std::vector<int> leaves = LeavesOf(field);
+    const std::vector<int> leaves = LeavesOf(Stored(column));
     Expect(!leaves.empty(), "a column has no values");
-    const TypePtr type = HeldType(schema_->field(column)->type());
+    const std::vector<int> places = columns().PlacesOf(column);
+    const parquet::arrow::SchemaField alone =
+        Alone(manifest_.schema_fields, places, HeldType(field(column)->type()));
+    const TypePtr type = alone.field->type();
+    const auto flat = [&](const std::shared_ptr<arrow::Array>& piece) {
+      return calendar_.Convert(Innermost(piece, places.size() - 1), leaves);
+    };
     arrow::ArrayVector pieces;
     ForEachGroup(first, first + count, [&](int group, uint64_t group_first, uint64_t group_count) {
       const auto read = [&](const std::vector<int>& some) {
         return ReadLeaves(group, some, group_first, group_count, kept_pages_ ? &*kept_pages_ : nullptr);
       };
-      if (IsReadByFields(field))
-        return pieces.push_back(calendar_.Convert(ReadByFields(field, type, read), leaves));
-      for (const auto& piece : read(leaves))
-        pieces.push_back(calendar_.Convert(Conform(*piece, type), leaves));
+      if (IsReadByFields(alone)) return pieces.push_back(flat(ReadByFields(alone, type, read)));
+      for (const auto& piece : read(leaves)) pieces.push_back(flat(Conform(*piece, type)));
     });
     return pieces;
   }
 
   std::optional<std::vector<bool>> ReadValidity(int column, uint64_t first, uint64_t count) override {
-    const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
-    if (!arrow::is_list(schema_->field(column)->type()->id()) || leaves.size() != 1 ||
+    const std::vector<int> leaves = LeavesOf(Stored(column));
+    if (!arrow::is_list(field(column)->type()->id()) || leaves.size() != 1 ||
         footer_.first().schema()->Column(leaves[0])->max_repetition_level() != 1)
       return std::nullopt;
     std::vector<bool> validity;
@@ -232,6 +233,14 @@ class ParquetFile : public FileReader {
     const uint64_t count = FooterBytes(bytes_);
     if (count > kUsualFooterBytes || count * spacing_bytes > kSeekPointBytes * bytes_.size()) return "";
     return bytes_.Read(bytes_.size() - count, count)->ToString();
+  }
+
+  const parquet::arrow::SchemaField& Stored(int column) const {
+    const parquet::arrow::SchemaField* stored = nullptr;
+    for (const int place : columns().PlacesOf(column))
+      stored = &(stored != nullptr ? stored->children : manifest_.schema_fields).at(place);
+    Require(stored != nullptr, "a column");
+    return *stored;
   }
 
   int GroupAt(uint64_t row) const {
@@ -312,13 +321,13 @@ class ParquetFile : public FileReader {
   }
 
   // The values come last in Spark's vector type too.
-  int VectorLeaf(int column) const { return LeavesOf(manifest_.schema_fields[column]).back(); }
+  int VectorLeaf(int column) const { return LeavesOf(Stored(column)).back(); }
 
   // Whether each vector is one list of all its values, so that its pages can be decoded straight into place.
   bool HasFlatVectors(int column, int group) const {
     if (footer_.first().schema()->Column(VectorLeaf(column))->max_repetition_level() != 1) return false;
-    if (!IsSparkVector(*schema_->field(column)->type())) return true;
-    const int kind_leaf = LeavesOf(manifest_.schema_fields[column])[0];
+    if (!IsSparkVector(*field(column)->type())) return true;
+    const int kind_leaf = LeavesOf(Stored(column))[0];
     const auto kinds = std::static_pointer_cast<parquet::Int32Statistics>(
         Group(group)->ColumnChunk(kind_leaf)->statistics());
     return kinds && kinds->HasMinMax() && kinds->min() == 1;  // Spark marks a sparse row with 0.
@@ -326,12 +335,17 @@ class ParquetFile : public FileReader {
 
   // Vectors of shape (1, d), or Spark's. Each leaf is read on its own, since only so can it seek.
   arrow::ArrayVector ReadShapedVectors(int column, int group, uint64_t first, uint64_t count) const {
-    const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
-    if (leaves.size() == 1) return ReadLeaves(group, leaves, first, count);
+    const std::vector<int> leaves = LeavesOf(Stored(column));
+    const auto read = [&](int leaf) {
+      arrow::ArrayVector pieces = ReadLeaves(group, {leaf}, first, count);
+      for (auto& piece : pieces) piece = Innermost(piece, columns().PlacesOf(column).size() - 1);
+      return pieces;
+    };
+    if (leaves.size() == 1) return read(leaves[0]);
     arrow::ArrayVector fields;
     std::vector<std::string> names;
     for (const int leaf : leaves) {
-      arrow::ArrayVector pieces = ReadLeaves(group, {leaf}, first, count);
+      const arrow::ArrayVector pieces = read(leaf);
       for (const auto& piece : pieces) Expect(piece->ValidateFull());
       const auto part = Expect(arrow::Concatenate(pieces));
       fields.push_back(Expect(static_cast<const arrow::StructArray&>(*part).GetFlattenedField(0)));
@@ -353,7 +367,7 @@ class ParquetFile : public FileReader {
   }
 
   void SurveyPages(int column, Survey& survey) const {
-    const int leaf = LeavesOf(manifest_.schema_fields[column]).at(0);
+    const int leaf = LeavesOf(Stored(column)).at(0);
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
       survey.cuts.push_back(group_starts_[group]);
       SeekPoints& points = survey.seek_points.emplace_back(Chunk(group, leaf, false).FindSeekPoints(0, true));
@@ -381,10 +395,10 @@ class ParquetFile : public FileReader {
     }
     std::set<int> others;
     for (const int column : request.attribute_columns) {
-      const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
+      const std::vector<int> leaves = LeavesOf(Stored(column));
       if (leaves.size() == 1) others.insert(leaves[0]);
     }
-    for (const int leaf : LeavesOf(manifest_.schema_fields[request.vector_column])) {
+    for (const int leaf : LeavesOf(Stored(request.vector_column))) {
       if (!is_flat) others.insert(leaf);
     }
     others.erase(vector_leaf);
@@ -412,7 +426,7 @@ class ParquetFile : public FileReader {
   }
 
   void AppendShapedLengths(int column, int group, uint64_t first, uint64_t count, Lengths& lengths) const {
-    if (IsBinary(*schema_->field(column))) {
+    if (IsBinary(*field(column))) {
       ColumnChunk chunk = Chunk(group, VectorLeaf(column), false);
       chunk.Seek(first, count, PointsOf(group, VectorLeaf(column)));
       return ForEachBinary(chunk, first, count,
@@ -446,7 +460,7 @@ class ParquetFile : public FileReader {
   uint64_t MemoryOf(int column, int group) const {
     const uint64_t count = group_starts_[group + 1] - group_starts_[group];
     uint64_t bytes = 0;
-    for (const int leaf : LeavesOf(manifest_.schema_fields[column])) {
+    for (const int leaf : LeavesOf(Stored(column))) {
       const auto chunk = Group(group)->ColumnChunk(leaf);
       const uint64_t values = chunk->num_values();
       const parquet::ColumnDescriptor& stored = *footer_.first().schema()->Column(leaf);

@@ -64,10 +64,21 @@ DataPtr ReadEach(const parquet::arrow::SchemaField& field, const TypePtr& type, 
 
 }  // namespace
 
+parquet::arrow::SchemaField Alone(std::span<const parquet::arrow::SchemaField> columns,
+                                  std::span<const int> places, const TypePtr& type) {
+  const parquet::arrow::SchemaField& column = columns[places[0]];
+  parquet::arrow::SchemaField alone = places.size() == 1 ? column : parquet::arrow::SchemaField();
+  if (places.size() > 1) alone.children = {Alone(column.children, places.subspan(1), type)};
+  alone.field = arrow::field(column.field->name(),
+                             places.size() == 1 ? type : arrow::struct_({alone.children[0].field}));
+  return alone;
+}
+
 bool IsReadByFields(const parquet::arrow::SchemaField& column) {
+  if (LeavesOf(column).size() <= 1) return false;
   const arrow::Type::type kind = column.field->type()->id();
   if (arrow::is_list_like(kind)) return IsReadByFields(column.children.at(0));
-  return kind == arrow::Type::STRUCT && LeavesOf(column).size() > 1;
+  return kind == arrow::Type::STRUCT;
 }
 
 std::shared_ptr<arrow::Array> ReadByFields(const parquet::arrow::SchemaField& column, const TypePtr& type,

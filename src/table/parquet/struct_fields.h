@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "table/file/types.h"
@@ -15,6 +16,10 @@ namespace nearjoin::table {
 
 // Gives some rows of a column, always the same, with only these leaves in it.
 using LeafReader = std::function<arrow::ArrayVector(const std::vector<int>& leaves)>;
+
+// The column that has the field at these places, with nothing else in its structs. The field takes `type`.
+parquet::arrow::SchemaField Alone(std::span<const parquet::arrow::SchemaField> columns,
+                                  std::span<const int> places, const TypePtr& type);
 
 bool IsReadByFields(const parquet::arrow::SchemaField& column);
 // The rows of such a column, in its held `type`.

@@ -107,8 +107,7 @@ class MappedFile : public FileReader {
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     arrow::ArrayVector pieces = file_->ReadColumn(column, first, count);
-    for (auto& piece : pieces)
-      piece = arrow::MakeArray(WithNamesOf(*schema_->field(column)->type(), *piece->data()));
+    for (auto& piece : pieces) piece = arrow::MakeArray(WithNamesOf(*field(column)->type(), *piece->data()));
     return pieces;
   }
 

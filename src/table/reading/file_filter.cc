@@ -40,7 +40,7 @@ arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& de
     if (const int place = FindColumn(declared, name, file.file().url()); place >= 0) {
       column = declared.field(place);
     } else if (const int stored = file.Find(name); stored >= 0) {
-      column = file.reader().schema()->field(stored);
+      column = file.reader().field(stored);
     }
     if (ValidityOfLists(file, *column)) column = column->WithType(WithoutFixedLists(column->type()));
     columns.push_back(column->WithType(HeldType(column->type())));

@@ -24,29 +24,37 @@ class IndexedFile : public FileReader {
     SurveyRequest stored = request;
     const uint64_t uses = std::erase(stored.attribute_columns, index_column_);
     std::erase(stored.filter_columns, index_column_);
+    for (auto* some : {&stored.attribute_columns, &stored.filter_columns}) {
+      for (int& column : *some) column = Stored(column);
+    }
+    stored.id_column = stored.id_column == index_column_ ? -1 : Stored(stored.id_column);
+    stored.vector_column = Stored(stored.vector_column);
     Survey survey = file_->TakeSurvey(stored);
     survey.attribute_bytes += uses * rows() * sizeof(int64_t);
     return survey;
   }
 
   std::vector<ValueBounds> BoundsOf(int column) const override {
-    return column == index_column_ ? std::vector<ValueBounds>() : file_->BoundsOf(column);
+    return column == index_column_ ? std::vector<ValueBounds>() : file_->BoundsOf(Stored(column));
   }
 
   uint64_t RowsTogether(uint64_t first) const override { return file_->RowsTogether(first); }
-  void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
+  void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(Stored(column), sink); }
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
-    return file_->ReadLengths(column, first, count);
+    return file_->ReadLengths(Stored(column), first, count);
   }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
-    if (column != index_column_) return file_->ReadColumn(column, first, count);
+    if (column != index_column_) return file_->ReadColumn(Stored(column), first, count);
     std::vector<int64_t> values(count);
     for (uint64_t i = 0; i < count; ++i) values[i] = start_ + (first + i) * step_;
     return {std::make_shared<arrow::Int64Array>(count, arrow::Buffer::FromVector(std::move(values)))};
   }
 
  private:
+  // The fields of structs are numbered after the columns, and so after the index.
+  int Stored(int column) const { return column > index_column_ ? column - 1 : column; }
+
   std::unique_ptr<FileReader> file_;
   int index_column_;
   std::shared_ptr<arrow::Schema> schema_;

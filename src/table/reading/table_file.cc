@@ -37,11 +37,10 @@ TableFile TableFile::Identify(Store& store, const Snapshot& snapshot, DataFile& 
 
 TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& file,
                      std::unique_ptr<FileReader> reader)
-    : file_(file),
+    : snapshot_(snapshot),
+      file_(file),
       reader_(std::move(reader)),
-      deleted_(DeletedRows(store, snapshot, file)),
-      is_declared_(snapshot.has_table_version()),
-      twin_columns_(snapshot.twin_columns().begin(), snapshot.twin_columns().end()) {
+      deleted_(DeletedRows(store, snapshot, file)) {
   Expect(deleted_.CountBelow(reader_->rows()) == deleted_.size(),
          "its deletion vector names rows that it lacks");
   if (!snapshot.mapped_schema().empty() && reader_->rows() > 0) {
@@ -52,15 +51,22 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
 
 int TableFile::FindVectors(const std::string& name) const {
   const int column = Find(name);
-  return column >= 0 && HoldsOnlyNulls(*reader().schema()->field(column)) ? -1 : column;
+  return column >= 0 && HoldsOnlyNulls(*reader().field(column)) ? -1 : column;
 }
 
 int TableFile::Find(const std::string& name) const {
-  const int column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/is_declared_);
-  if (column < 0) return -1;
-  const arrow::Field& stored = *reader_->schema()->field(column);
-  if (stored.name() != name && twin_columns_.contains(stored.name())) return -1;
-  RequireUsable(stored);
+  int column = -1;
+  if (!snapshot_.has_table_version()) {
+    column = reader_->columns().Find(name, file_.url());
+  } else if (const FieldPath* path = FieldNamed(snapshot_, name)) {
+    column = reader_->columns().Follow(*path, file_.url());
+  } else {
+    column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/true);
+    // None of the twins stands in for another.
+    const std::string& own = column < 0 ? name : reader_->schema()->field(column)->name();
+    if (own != name && std::ranges::count(snapshot_.twin_columns(), own) > 0) return -1;
+  }
+  if (column >= 0) RequireUsable(*reader_->field(column));
   return column;
 }
 

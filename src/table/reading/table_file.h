@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +22,7 @@ class TableFile {
   FileReader& reader() const { return *reader_; }
   const delta::RowSet& deleted() const { return deleted_; }
 
-  // -1 if the file lacks the column.
+  // -1 if the file lacks the column, or the field.
   int Find(const std::string& name) const;
   // Also -1 if the column's type shows that no row has a vector.
   int FindVectors(const std::string& name) const;
@@ -38,11 +37,10 @@ class TableFile {
  private:
   TableFile(Store& store, const Snapshot& snapshot, const DataFile& file, std::unique_ptr<FileReader> reader);
 
+  const Snapshot& snapshot_;
   const DataFile& file_;
   std::unique_ptr<FileReader> reader_;
   delta::RowSet deleted_;
-  bool is_declared_;
-  std::set<std::string> twin_columns_;  // None of them stands in for another.
 };
 
 // A schema as a Snapshot holds it.

@@ -234,3 +234,45 @@ def test_an_index_is_not_asked_to_carry_both_twins(nearjoin, join, tmp_path):
     refusal = nearjoin.run(*join, "--index", tmp_path / "index", "--base-columns", "N", code=None)
     nearjoin.run(*shlex.split(refusal.stderr.partition("with: nearjoin")[2]))
     nearjoin.run(*join, "--index", tmp_path / "index-2", "--base-columns", "N")
+
+
+@pytest.mark.parametrize("mode", ["name", "id"])
+def test_fields_are_found_by_their_mapping_and_an_index_follows_them(nearjoin, join, tmp_path, mode):
+    def rows(first, **more):
+        ids = range(first, first + 6)
+        fields = {
+            stored(mode, 2, pa.int64()): ids,
+            stored(mode, 3, pa.list_(pa.float32())): list(VECTORS[ids]),
+            stored(mode, 4, pa.int64(), "price"): [-id_ for id_ in ids],
+        } | {stored(mode, number, pa.int64()): ids for number in more.values()}
+        item = pa.StructArray.from_arrays(
+            [pa.array(v, f.type) for f, v in fields.items()], fields=list(fields)
+        )
+        return pa.table([item], pa.schema([stored(mode, 1, item.type)]))
+
+    def write(*more):
+        item = [declare("key", "long", 2), declare("emb", FLOATS, 3), declare("odd", "variant", 9), *more]
+        files = [(rows(0), {}), (rows(6, price=5), {})]
+        fields = [declare("item", {"type": "struct", "fields": item}, 1)]
+        write_table(tmp_path / "base", fields, files, ["columnMapping"], mode)
+
+    names = [
+        "--base-id-column",
+        "item.key",
+        "--base-vector-column",
+        "item.emb",
+        "--base-columns",
+        "item.price",
+    ]
+    by_index = [*join, *names, "--index", tmp_path / "index", "--approx", "--nprobe", 99]
+    write(declare("price", "long", 4, "price"))
+    nearjoin.run("index", "--base", tmp_path / "base", "--out", tmp_path / "index", *names)
+    write(declare("price", "long", 4, "price"), declare("added", "long", 5))
+    nearjoin.run(*by_index)
+    base = make_table(VECTORS, old=range(0, -12, -1), new=[None] * 6 + [*range(6, 12)])
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, base, 20, base_columns=["old"])
+
+    write(declare("cost", "long", 4, "price"), declare("price", "long", 5))
+    assert "renamed or replaced" in nearjoin.run(*by_index, code=None).stderr
+    nearjoin.run(*join, *names, "--base-where", "item.cost < -3")
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, base.slice(4), 20, base_columns=["new"])
