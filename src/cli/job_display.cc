@@ -134,7 +134,7 @@ void ProgressLine::Warn(const std::string& text) const {
 }
 
 std::string DescribeJob(const JobStatus& status) {
-  const std::string state = StateName(status);
+  std::string state = StateName(status);
   const char* late = status.late() ? ", late" : "";
   if (state == kOffered)
     return std::format("offered to Iceberg in {}{}", FormatSeconds(status.report().seconds()), late);

@@ -59,8 +59,9 @@ Scheduler* Leader::SchedulerOf(const std::string& job_id) const {
   return stint == stints_.end() ? nullptr : stint->second.scheduler();
 }
 
-void Leader::WithSchedulerOf(std::string job_id, const std::function<void(Scheduler&)>& call) {
-  if (Scheduler* scheduler = SchedulerOf(job_id)) Contain(job_id, [&] { call(*scheduler); });
+void Leader::WithSchedulerOf(const std::string& job_id, const std::function<void(Scheduler&)>& call) {
+  // The id is copied, since it may be the key of a stint that ends.
+  if (Scheduler* scheduler = SchedulerOf(job_id)) Contain(std::string(job_id), [&] { call(*scheduler); });
 }
 
 void Leader::Contain(const std::string& job_id, const std::function<void()>& step) {

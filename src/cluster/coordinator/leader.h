@@ -39,7 +39,7 @@ class Leader {
  private:
   Scheduler* SchedulerOf(const std::string& job_id) const;
   Scheduler* SchedulerFor(const Address& worker) const { return SchedulerOf(crews_.JobOf(worker)); }
-  void WithSchedulerOf(std::string job_id, const std::function<void(Scheduler&)>& call);
+  void WithSchedulerOf(const std::string& job_id, const std::function<void(Scheduler&)>& call);
   // Runs a step of one job. If that throws, the job fails and the others go on.
   void Contain(const std::string& job_id, const std::function<void()>& step);
   void Deal();
