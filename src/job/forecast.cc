@@ -9,6 +9,7 @@
 #include "plan/steps.h"
 #include "planner/experience.h"
 #include "table/snapshot.h"
+#include "work/step_kind.h"
 
 namespace nearjoin {
 namespace {
@@ -26,9 +27,6 @@ constexpr double kRememberedSeconds = 10;
 constexpr double kOverdueShare = 0.25;
 // A block counts as no further than this until it has a receipt.
 constexpr double kUnfinishedShare = 0.95;
-// Of the predicted scoring: the first sweep of APPROX, and a sweep for the carried columns.
-constexpr double kFirstProbesShare = 0.85;
-constexpr double kFetchingShare = 0.25;
 
 double LeftOf(double predicted, double elapsed) {
   return std::max(predicted - elapsed, kOverdueShare * elapsed);
@@ -52,6 +50,7 @@ Forecast::Forecast(const Plan& plan, double straggling)
       workers_(PlannedCrew(plan)) {
   for (uint32_t step = 0; step < steps_.size(); ++step) {
     if (StepAt(plan, step).urgency() >= Step::ON_DEMAND) Skip(step);
+    shares_[StepAt(plan, step).kind()] = KindAt(plan, step).share_of_price(plan);
   }
   if (plan.spec().match_on().empty() && !plan.has_approx()) probed_share_ = 1;
 }
@@ -86,7 +85,7 @@ bool Forecast::Overruns(uint32_t step) const {
 
 void Forecast::CountPairs(uint64_t pairs) {
   const auto step =
-      std::ranges::find_if(active_, [&](uint32_t each) { return StepAt(plan_, each).has_pass(); });
+      std::ranges::find_if(active_, [&](uint32_t each) { return KindAt(plan_, each).is_block; });
   if (step == active_.end()) return;
   StepState& state = steps_[*step];
   state.pairs += static_cast<double>(pairs);
@@ -168,22 +167,15 @@ double Forecast::PlannedShareDone() const {
 
 // Every holder works on a block's tiles, while any other task has one worker.
 double Forecast::WorkersOn(const Step& step) const {
-  return std::max(1U, step.has_pass() ? workers_ : std::min(workers_, step.tasks()));
+  return std::max(1U, IsBlock(step) ? workers_ : std::min(workers_, step.tasks()));
 }
 
-// The plan gives each sweep over the passes the time of all the scoring, which they in fact share.
 double Forecast::PredictedSeconds(const Step& step) const {
   if (step.kind() == Step::READ_BASE || step.kind() == Step::READ_QUERIES) {
     const double seconds = step.kind() == Step::READ_BASE ? base_seconds_ : query_seconds_;
     return std::max(step.task_seconds(), seconds * WorkersOn(step) / std::max(step.tasks(), 1U));
   }
-  if (step.kind() == Step::FETCH_COLUMNS) return kFetchingShare * step.task_seconds();
-  if (!has_two_sweeps_ || (step.kind() != Step::SCORE && step.kind() != Step::PROBE_FURTHER))
-    return step.task_seconds();
-  // Against an exact query's first stripe, pruning makes the others cost between nothing and as much each.
-  const double others = std::cbrt(plan_.layout().stripes() * plan_.layout().passes() - 1);
-  const double first = plan_.has_approx() ? kFirstProbesShare : 1 / (1 + others);
-  return (step.kind() == Step::SCORE ? first : 1 - first) * step.task_seconds();
+  return shares_.at(step.kind()) * step.task_seconds();
 }
 
 double Forecast::Slowness(Step::Kind kind, double guess, double telling_share) const {
@@ -197,7 +189,7 @@ double Forecast::Slowness(Step::Kind kind, double guess, double telling_share) c
 
 double Forecast::SecondsOfTasks(const Step& step, double tasks) const {
   const bool follows_sweep = step.kind() == Step::PROBE_FURTHER || step.kind() == Step::FETCH_COLUMNS;
-  const double guess = step.has_pass() ? straggling_ : 1;
+  const double guess = IsBlock(step) ? straggling_ : 1;
   const double slowness =
       follows_sweep
           ? Slowness(step.kind(), Slowness(Step::SCORE, guess, kShareAgainstPlan), kShareAgainstSweep)

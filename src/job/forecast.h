@@ -70,6 +70,7 @@ class Forecast {
   const double query_seconds_;
   const double base_seconds_;
   std::vector<StepState> steps_;
+  std::map<Step::Kind, double> shares_;  // See StepKind::share_of_price.
   std::map<Step::Kind, Pace> paces_;
   std::optional<double> probed_share_;  // Of the base, for each query.
 

@@ -19,6 +19,7 @@
 #include "table/listing/stored_listing.h"
 #include "table/packed_files.h"
 #include "work/file_lists.h"
+#include "work/step_kind.h"
 
 namespace nearjoin {
 namespace {
@@ -240,14 +241,13 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   *plan.mutable_opening() = Pack(opening);
 
   surveying.set_kind(Step::SURVEY_FILES);
-  surveying.set_activity("opening the files");
   surveying.set_keeping(Step::IN_MEMORY);
   Step& planning = *plan.add_steps();
   planning.set_kind(Step::LAY_OUT);
-  planning.set_activity("planning");
   planning.set_tasks(1);
   planning.add_after(0);
   for (Step& step : *plan.mutable_steps()) {
+    step.set_activity(KindOf(plan, step.kind()).activity);
     step.set_reads_input(true);
     step.set_tasks_per_worker(layout.reads_per_worker());
     step.set_task_seconds(kSecondsPerFile * static_cast<double>(files_per_task));

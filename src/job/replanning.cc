@@ -12,7 +12,7 @@
 #include "plan/heritage.h"
 #include "plan/steps.h"
 #include "planner/memory_budget.h"
-#include "planner/step_list.h"
+#include "work/steps/blocks.h"
 
 namespace nearjoin {
 namespace {

@@ -76,12 +76,4 @@ uint64_t Findings::Deals() const {
   return deals;
 }
 
-Findings Findings::AboutStripes(const Plan& plan) const {
-  Findings kept;
-  for (const auto& [kind, found] : rows) {
-    if (StripesAreListed(plan) && IsAboutStripes(kind)) kept = kept.With(kind, *this);
-  }
-  return kept;
-}
-
 }  // namespace nearjoin

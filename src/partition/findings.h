@@ -14,12 +14,6 @@
 
 namespace nearjoin {
 
-// Whether such a finding is kept with the stripes, for a later job.
-inline bool IsAboutStripes(Step::Kind kind) {
-  return kind == Step::TRAIN || kind == Step::DEAL_EARLY || kind == Step::DEAL_BASE ||
-         kind == Step::TALLY_BASE;
-}
-
 struct Findings {
   // Each finding in the form in which its step produced it, so that it can be passed on to other workers.
   std::map<Step::Kind, Batch> rows;
@@ -42,8 +36,6 @@ struct Findings {
   Findings With(Step::Kind kind, const Findings& kept) const;
   // A hash of the lists and of both final deals, which say what a block and a stripe are.
   uint64_t Deals() const;
-  // Returns the findings that a later job can reuse together with this plan's stripes.
-  Findings AboutStripes(const Plan& plan) const;
 };
 
 }  // namespace nearjoin

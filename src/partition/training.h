@@ -13,7 +13,7 @@
 
 namespace nearjoin {
 
-// The task of the step TRAIN, given the rows of its TrainingNeeds. The `earlier` lists of an index are kept
+// The task of the step TRAIN, given the rows of its needs. The `earlier` lists of an index are kept
 // if they still fit the sample.
 TrainedLists Train(const Plan& plan, std::span<const Batch> inputs, std::optional<StoredLists> earlier,
                    Pool& pool);

@@ -4,7 +4,6 @@
 #include <memory>
 #include <utility>
 
-#include "base/count_up.h"
 #include "exchange/message_rows.h"
 #include "ivf/lists.h"
 #include "kmeans/branches.h"
@@ -20,7 +19,6 @@ namespace {
 // Up to these, one task is quicker on one machine, and costs a fleet a few seconds at most.
 constexpr uint64_t kLargestWholeSampleBytes = 128 * kMiB;
 constexpr uint32_t kMostWholeLists = 4096;
-constexpr uint64_t kShareBytes = 16 * kMiB;  // Unless there would be more shares than branches.
 // One worker gathers the rows for the top.
 constexpr uint64_t kTopBytes = 4 * kMiB;
 constexpr uint64_t kFewestTopRowsPerBranch = 128;
@@ -32,9 +30,6 @@ Product NoMessages() { return MessagesProduct<Branch>({}, {}); }
 constexpr int kSamplePosition = kSampleIdHash + 1;
 uint64_t KeyOf(uint32_t branch, uint32_t within = 0) { return uint64_t{branch} << 32 | within; }
 constexpr uint32_t kNotForTraining = UINT32_MAX;
-Selection SelectBranch(uint32_t branch, Selection::Table table = Selection::ROWS) {
-  return SelectRange(table, KeyOf(branch), KeyOf(branch, UINT32_MAX));
-}
 
 bool IsUnseen(uint64_t position) { return Hash(position, 1) % ivf::kRowsPerUnseenRow == 0; }
 
@@ -145,88 +140,8 @@ uint32_t BranchesFor(uint32_t lists, uint64_t sample_bytes) {
 
 uint64_t MostPackedBytes(const Fleet& fleet) { return fleet.memory_bytes() / 48; }
 
-std::vector<Step> BranchSteps(const Plan& plan) {
-  const uint64_t sample_bytes = SampledRows(plan) * SampledRowBytes(plan.base());
-  const uint32_t branches =
-      std::max(plan.spec().tuning().branches(), BranchesFor(ListsOf(plan), sample_bytes));
-  std::vector<Step> steps;
-  if (branches == 0 || SampleTasks(plan) == 0) return steps;
-  // Between workers, the sample moves only once: to the worker that grows its branch.
-  const bool is_spread = plan.fleet().workers() > 1;
-  const auto add = [&](Step::Kind kind, uint32_t tasks, const char* activity,
-                       std::optional<Step::Kind> beside = {}) {
-    Step& step = steps.emplace_back();
-    if (beside && is_spread) step.set_beside(*beside);
-    step.set_kind(kind);
-    step.set_tasks(tasks);
-    step.set_activity(activity);
-    step.set_tasks_per_worker(BranchTasksPerWorker(branches, plan.fleet().threads()));
-  };
-  const uint32_t shares =
-      std::min<uint64_t>({branches, SampleTasks(plan), DivideUp(sample_bytes, kShareBytes)});
-  if (!plan.index().earlier_lists_url().empty()) {
-    add(Step::CHECK_LISTS, shares, "checking the index's lists");
-    steps.back().set_tasks_per_worker(1);
-  }
-  add(Step::TRAIN_TOP, 1, "finding the regions of the base");
-  add(Step::SORT_SAMPLE, is_spread ? SampleTasks(plan) : shares, "sorting the sample by region",
-      Step::SAMPLE_BASE);
-  add(Step::GROW_BRANCHES, branches, "clustering each region");
-  add(Step::LINK_BRANCHES, branches, "linking the regions", Step::GROW_BRANCHES);
-  add(Step::SETTLE_BRANCHES, branches, "settling the lists");
-  add(Step::DESCRIBE_LISTS, branches, "measuring the lists", Step::GROW_BRANCHES);
-  return steps;
-}
-
-std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task) {
-  std::vector<Need> needs;
-  const auto add = [&](Step::Kind kind, Selection selection = SelectRange(Selection::ROWS)) {
-    const auto step = FindStep(plan, kind);
-    if (step && StepAt(plan, *step).tasks() > 0)
-      needs.push_back({*step, CountUpTo(StepAt(plan, *step).tasks()), std::move(selection)});
-  };
-  const Step::Kind kind = StepAt(plan, task.step()).kind();
-  const auto add_own_rows = [&] {
-    if (!StepAt(plan, task.step()).has_beside()) return add(Step::SORT_SAMPLE, SelectBranch(task.index()));
-    add(Step::GROW_BRANCHES, SelectBranch(task.index(), Selection::SAMPLE));
-    needs.back().tasks = {task.index()};
-  };
-  if (kind == Step::SAMPLE_BASE) return needs;
-  if (kind != Step::CHECK_LISTS && kind != Step::TRAIN_TOP) add(Step::TRAIN_TOP);
-  switch (kind) {
-    case Step::TRAIN_TOP:
-      add(Step::SAMPLE_BASE, SelectRange(Selection::SAMPLE));
-      add(Step::CHECK_LISTS);
-      break;
-    case Step::CHECK_LISTS:
-    case Step::SORT_SAMPLE:
-      add(Step::SAMPLE_BASE);
-      std::erase_if(needs.back().tasks, [&, tasks = needs.back().tasks.size()](uint64_t each) {
-        return each * StepAt(plan, task.step()).tasks() / tasks != task.index();
-      });
-      break;
-    case Step::GROW_BRANCHES:
-      add_own_rows();
-      needs.back().likely_bytes = SampledRows(plan) * SampledRowBytes(plan.base()) / BranchesOf(plan);
-      break;
-    case Step::LINK_BRANCHES:
-      add(Step::GROW_BRANCHES);
-      add_own_rows();
-      break;
-    case Step::SETTLE_BRANCHES:
-      add(Step::LINK_BRANCHES, SelectBranch(task.index()));
-      break;
-    case Step::DESCRIBE_LISTS:
-      add(Step::SETTLE_BRANCHES);
-      add_own_rows();
-      break;
-    default:
-      if (needs.empty()) add(Step::SAMPLE_BASE);
-      add(Step::SETTLE_BRANCHES);
-      add(Step::DESCRIBE_LISTS);
-      add(Step::CHECK_LISTS);
-  }
-  return needs;
+Selection SelectBranch(uint32_t branch, Selection::Table table) {
+  return SelectRange(table, KeyOf(branch), KeyOf(branch, UINT32_MAX));
 }
 
 Product SampleProduct(const Plan& plan, const Batch& sample) {
@@ -261,7 +176,8 @@ Product RunBranchStep(const Plan& plan, const Task& task, std::span<const Batch>
   const bool has_branch = task.index() < top.tree().leaves();
   if (kind == Step::GROW_BRANCHES) {
     Product grown = has_branch ? Grow(plan, top, task.index(), inputs[1], pool) : NoMessages();
-    if (StepAt(plan, task.step() + 1).has_beside()) grown.emplace(Selection::SAMPLE, inputs[1]);
+    if (StepAt(plan, *FindStep(plan, Step::LINK_BRANCHES)).has_beside())
+      grown.emplace(Selection::SAMPLE, inputs[1]);
     return grown;
   }
   if (!top.has_tree()) return NoMessages();

@@ -1,5 +1,5 @@
-// The steps between SAMPLE_BASE and TRAIN, which share out the training of a large tree by its branches.
-// Which steps there are, and what they give, depends on the snapshot, the options and the seed alone.
+// What the steps between SAMPLE_BASE and TRAIN compute. They share out the training of a large tree by its
+// branches.
 #pragma once
 
 #include <algorithm>
@@ -29,16 +29,13 @@ uint32_t BranchesFor(uint32_t lists, uint64_t sample_bytes);
 // Of the codebooks of a tree that a worker keeps.
 uint64_t MostPackedBytes(const Fleet& fleet);
 
-// In order. Each has its kind, its numbers of tasks and its activity.
-std::vector<Step> BranchSteps(const Plan& plan);
-
-// For a task of any step up to TRAIN.
-std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task);
+// From the sample as SORT_SAMPLE leaves it, or from what the branches have for each other.
+Selection SelectBranch(uint32_t branch, Selection::Table table = Selection::ROWS);
 
 // The product of a task of SAMPLE_BASE.
 Product SampleProduct(const Plan& plan, const Batch& sample);
 
-// Runs a task of the BranchSteps. `read_earlier` is called only for an index that has earlier lists.
+// Runs a task of these steps. `read_earlier` is called only for an index that has earlier lists.
 Product RunBranchStep(const Plan& plan, const Task& task, std::span<const Batch> inputs,
                       const std::function<StoredLists()>& read_earlier, Pool& pool);
 

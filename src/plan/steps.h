@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "plan/plan.pb.h"
@@ -31,6 +32,17 @@ inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
     if (plan.steps(step).kind() == kind) return step;
   }
   return std::nullopt;
+}
+
+inline std::optional<uint32_t> FindLastStep(const Plan& plan, const std::function<bool(const Step&)>& fits) {
+  for (int step = plan.steps_size() - 1; step >= 0; --step) {
+    if (fits(plan.steps(step))) return step;
+  }
+  return std::nullopt;
+}
+
+inline std::optional<uint32_t> FindLastStep(const Plan& plan, Step::Kind kind) {
+  return FindLastStep(plan, [kind](const Step& step) { return step.kind() == kind; });
 }
 
 // Whether a stripe is searched list by list.

@@ -5,9 +5,6 @@
 
 namespace nearjoin {
 
-// An owner can keep only so many holders busy.
-inline constexpr uint32_t kHoldersPerOwner = 16;
-
 // The plan has its inputs, its fleet and its layout.
 void ListJoinSteps(Plan& plan);
 void ListIndexSteps(Plan& plan);

@@ -1,5 +1,5 @@
 // The work of a job, with no notion of where or when it runs. Every method is a pure function of the plan
-// and its arguments, safe on any thread, and may be repeated.
+// and its arguments, safe on any thread, and may be repeated. What is special to a step is in work/steps.
 #pragma once
 
 #include <functional>
@@ -10,8 +10,7 @@
 #include <vector>
 
 #include "index/index_input.h"
-#include "join/result.h"
-#include "join/span.h"
+#include "join/block.h"
 #include "join/stripe.h"
 #include "kernel/prepare/common_spaces.h"
 #include "partition/partition.h"
@@ -40,6 +39,8 @@ class Work {
 
   const Plan& plan() const { return plan_; }
   const Needs& needs() const { return needs_; }
+  const Resources& resources() const { return resources_; }
+  Store& store() const { return resources_.store; }
   Pool& pool() const { return resources_.pool; }
   // The value with which this job seals all rows that it sends.
   uint64_t identity() const { return identity_; }
@@ -68,48 +69,26 @@ class Work {
 
   Scored Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const;
 
-  // It is the same for these queries under every revision whose stripes have the same rows.
-  std::string WaypointUrl(const Step& step, const Partition& partition, const Rows& queries) const;
-  void SaveWaypoint(const std::string& url, const Waypoint& waypoint) const;
-  // Empty if it is missing or damaged.
-  std::optional<Waypoint> ReadWaypoint(const std::string& url) const;
-  // Any that stay go at the job's end.
-  void DeleteWaypoints(const std::vector<std::string>& urls) const;
-
-  WrittenPart WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
-                         const std::vector<Batch>& carried, uint64_t attempt) const;
-  // Ends a block's task, once the block has met every stripe of its step and has written any slices.
-  Yield CloseBlock(const Task& task, const Block& block, const Findings& findings) const;
-
- private:
-  Yield Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
-                uint64_t attempt, bool is_at_risk, ReadingRoom& room) const;
-  Batch ListedQueries(const Rows& queries, uint32_t range, const Findings& findings, bool is_at_risk) const;
-  Yield ReadQueries(const Step& step, uint32_t range, bool is_at_risk) const;
-  Yield ReadExclusions(uint32_t range) const;
-  Yield ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRoom& room) const;
-  Yield DigestBase(uint32_t chunk, ReadingRoom& room) const;
-  Yield LearnLists(std::span<const Batch> inputs) const;
-  Yield DealBase(Step::Kind kind, const Findings& findings, std::span<const Batch> inputs) const;
-  Yield ChooseProbes(const Findings& findings, const Batch& answers) const;
+  // For the families of steps.
   Rows RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const;
   Batch Listed(const Rows& chunk, const Findings& findings) const;
+  // Of the index that the job builds.
+  const IndexFiles& built_files() const { return *built_files_; }
   // Puts the product in the store or on scratch, if that is where its step keeps it.
   Yield Keep(const Task& task, Yield yield, const Findings& findings) const;
-  // Names the deal of the queries in its receipt. It must be the deal whose blocks are inherited.
-  Yield Named(Step::Kind kind, Yield yield) const;
   // Null if the file is missing or damaged, or was sealed on another `basis`.
   Batch ReadStored(const std::string& url, uint64_t basis = 0) const;
 
+ private:
   Plan plan_;
   Resources resources_;
   uint64_t identity_;
   Needs needs_;
   mutable ReadingRoom room_;
-  mutable SoloGate build_reads_;
+  mutable SoloGate large_tasks_;
   mutable kernel::CommonSpaces spaces_;
   std::optional<IndexReader> index_;
-  std::optional<IndexFiles> built_files_;  // Of the index that the job builds.
+  std::optional<IndexFiles> built_files_;
 };
 
 }  // namespace nearjoin

@@ -188,9 +188,9 @@ BUGS = [
     ),
     Bug(
         "the saved lists of another range of queries",
-        "src/work/work.cc",
-        "Hash(plan_.run_id(), range)",
-        "Hash(plan_.run_id(), range * 0)",
+        "src/work/steps/queries.cc",
+        "Hash(plan.run_id(), range)",
+        "Hash(plan.run_id(), range * 0)",
         "churn",
     ),
     Bug(

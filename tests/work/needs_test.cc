@@ -19,7 +19,7 @@ TEST(Needs, ConsecutiveBlocksCoverEachQueryOnce) {
   scoring.set_kind(Step::SCORE);
   scoring.set_pass(0);
   scoring.set_writes_result(true);
-  scoring.set_tasks(FirstBlocks(plan).back());
+  scoring.set_tasks(BlocksOf(plan));
   ASSERT_EQ(scoring.tasks(), 3 + 1 + 2);
 
   const Needs needs(plan);

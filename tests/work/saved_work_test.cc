@@ -3,7 +3,7 @@
 #include "plan/steps.h"
 #include "support/memory_disk.h"
 #include "support/memory_store.h"
-#include "work/work.h"
+#include "work/steps/blocks.h"
 
 namespace nearjoin {
 namespace {
@@ -34,7 +34,7 @@ class SavedWork : public testing::Test {
     return task;
   }
   uint64_t Close(Step::Kind kind, uint64_t deal) {
-    return work().CloseBlock(TaskOf(kind), {queries_, Candidates::None(3)}, Dealt(deal)).receipt.balance();
+    return CloseBlock(work(), TaskOf(kind), {queries_, Candidates::None(3)}, Dealt(deal)).receipt.balance();
   }
   bool FindsAnswers(uint64_t deal) {
     return work()
@@ -68,7 +68,7 @@ TEST_F(SavedWork, AWaypointIsFoundOnlyWithTheSameRowsInEachStripe) {
   const auto url_with = [&](uint32_t runs) {
     const Findings findings{.base_deal =
                                 std::make_shared<Deal>(Deal::Make({{5, 5, 5, 5}, {1, 2, 3, 4}}, 2, runs))};
-    return work().WaypointUrl(plan_.steps(1), *MakePartition(plan_, findings), queries_);
+    return WaypointUrl(plan_, plan_.steps(1), *MakePartition(plan_, findings), queries_);
   };
   EXPECT_EQ(url_with(1), url_with(1));
   EXPECT_NE(url_with(1), url_with(2));

@@ -7,6 +7,7 @@
 
 #include "cluster/timeouts.h"
 #include "plan/steps.h"
+#include "work/step_kind.h"
 
 namespace nearjoin {
 namespace {
@@ -28,7 +29,7 @@ constexpr double kTasksExaminedPerSecond = 100'000;
 Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
     : step_(std::move(step)),
       awaited_(awaited),
-      hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !step_.has_pass()),
+      hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !IsBlock(step_)),
       workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
                             ? 2

@@ -10,9 +10,9 @@
 #include "job/ledger.h"
 #include "job/replanning.h"
 #include "partition/base_sample.h"
-#include "partition/findings.h"
 #include "plan/status.h"
 #include "plan/steps.h"
+#include "work/step_kind.h"
 
 namespace nearjoin {
 namespace {
@@ -227,7 +227,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);
     suspects_.Acquit();
-    if (StepAt(plan_, task.step).has_pass()) churn_.NoteFinishedBlock();
+    if (KindAt(plan_, task.step).is_block) churn_.NoteFinishedBlock();
     *unsaved_.add_receipts() = finished.receipt();
     if (!finished.receipt().parts().empty()) writers_[task] = worker;
   }
@@ -257,7 +257,7 @@ void Scheduler::Tick() {
         board_.IsStalled(number) ||
         (step.has_overlaps() && !board_.LeasesOf(step.overlaps()).has_done_awaited()))
       board_.LeasesOf(number).Excuse(now);
-    if (step.has_pass()) Widen(number);
+    if (IsBlock(step)) Widen(number);
   }
   for (const Address& worker : lineup_.QuickestFirst(crew_.members())) {
     if (Grant(worker)) changed_.insert(worker);
@@ -350,7 +350,7 @@ bool Scheduler::Grant(const Address& worker) {
       continue;
     // While many wait for the store, it is the likely cause of a late read. A block may wait behind others.
     const bool may_hedge = !budget_.IsBusy(now) && !(step.reads_input() && budget_.IsCrowded()) &&
-                           (!step.has_pass() || are_most_idle_);
+                           (!IsBlock(step) || are_most_idle_);
     if (!GrantInStep(worker, number, may_hedge)) continue;
     lineup_.NoteGrant(worker, now);
     if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
@@ -379,7 +379,7 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
            board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
   };
   // Any other worker would need the base read again for a finding that these have kept.
-  if (IsAboutStripes(StepAt(plan_, number).kind()) && !warm_workers_.contains(worker) &&
+  if (KindAt(plan_, number).stays_with_stripes && !warm_workers_.contains(worker) &&
       std::ranges::any_of(warm_workers_, can_work))
     return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {

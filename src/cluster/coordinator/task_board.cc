@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "cluster/timeouts.h"
-#include "partition/base_deal.h"
 #include "plan/heritage.h"
 #include "plan/steps.h"
+#include "work/step_kind.h"
 
 namespace nearjoin {
 
@@ -16,9 +16,8 @@ TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> r
   for (const Receipt& receipt : InheritedReceipts(plan)) receipts_[TaskId::Of(receipt.task())] = receipt;
   for (const Step& step : plan.steps()) {
     const auto number = static_cast<uint32_t>(leases_.size());
-    Leases& leases = leases_.emplace_back(
-        step, plan.fleet().workers(),
-        step.kind() == Step::READ_BASE && plan.layout().deals_early() ? EarlyChunks(plan) : 0);
+    Leases& leases =
+        leases_.emplace_back(step, plan.fleet().workers(), KindOf(plan, step.kind()).early_tasks(plan));
     needed_.push_back(step.urgency() == Step::ALWAYS || (step.urgency() == Step::UNLESS_WARM && !is_warm));
     for (uint32_t index = 0; index < step.tasks(); ++index) {
       if (needed_.back() && !receipts_.contains({number, index})) {

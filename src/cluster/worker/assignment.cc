@@ -20,7 +20,7 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   }
 
   Yield yield;
-  if (!step.has_pass()) {
+  if (!IsBlock(step)) {
     yield = co_await scope_.Expect<Yield>([&](const auto& done) {
       const auto run = [work = context.work, task, findings = relay.FindingsFor(step.kind()),
                         inputs = std::move(inputs), attempt = context.runtime.Random(), store = context.store,

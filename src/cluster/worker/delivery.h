@@ -18,6 +18,7 @@
 #include "cluster/worker/job_context.h"
 #include "join/parcel.h"
 #include "join/sketch.h"
+#include "join/span.h"
 
 namespace nearjoin {
 

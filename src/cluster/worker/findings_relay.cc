@@ -52,7 +52,11 @@ Findings FindingsRelay::FindingsFor(Step::Kind kind) const {
 }
 
 Findings FindingsRelay::ToKeep() const {
-  const Findings own = findings_.AboutStripes(context_.plan());
+  Findings own;
+  for (const auto& [kind, found] : findings_.rows) {
+    if (StripesAreListed(context_.plan()) && KindOf(context_.plan(), kind).stays_with_stripes)
+      own = own.With(kind, findings_);
+  }
   return own.rows.size() < kept_.rows.size() ? kept_ : own;
 }
 

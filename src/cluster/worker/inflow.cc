@@ -18,9 +18,8 @@ constexpr double kFirstPauseSeconds = 0.001;
 
 // Samples, counts and findings are, unlike the rows of the tables.
 bool IsSmall(const Plan& plan, const Need& need) {
-  const Step& source = StepAt(plan, need.step);
-  return need.selection.table() != Selection::ROWS || need.step < FindStep(plan, Step::TRAIN) ||
-         source.keeping() == Step::FINDING || source.kind() == Step::ADD_COUNTS || plan.has_opening();
+  return need.selection.table() != Selection::ROWS || StepAt(plan, need.step).keeping() == Step::FINDING ||
+         KindAt(plan, need.step).has_small_products;
 }
 
 }  // namespace
@@ -132,7 +131,7 @@ void Inflow::Read(uint32_t index) {
     AskAgainSoon(kStuckRetrySeconds);
   };
   // Blocks' answers are read as they were written, with no slot.
-  if (StepAt(context_.plan(), need_.step).has_pass()) {
+  if (KindAt(context_.plan(), need_.step).is_block) {
     context_.store_gate.Write(scope_, 0, read, done, context_.OnError());
   } else {
     context_.store_gate.Persist(scope_, 0, read, done, context_.OnError());

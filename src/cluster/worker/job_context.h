@@ -9,6 +9,7 @@
 #include "cluster/worker/calls.h"
 #include "cluster/worker/store_gate.h"
 #include "cluster/worker/troubles.h"
+#include "work/step_kind.h"
 #include "work/work.h"
 
 namespace nearjoin {

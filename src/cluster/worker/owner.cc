@@ -32,7 +32,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   const Task task = task_.ToProto();
   const Findings findings = relay_.findings();
   auto block = co_await Compute([=, &step, inputs = std::move(inputs)] {
-    const Role role = work->needs().RoleOf(task, findings);
+    const Role role = RoleOf(*work, task, findings);
     return std::make_shared<const Block>(OpenBlock(work->plan(), step, role, findings, inputs, work->pool()));
   });
 
@@ -63,8 +63,8 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   if (step.writes_result()) parts = co_await Write(block);
   Yield yield = co_await scope_.Expect<Yield>([&](const auto& done) {
     const auto close = [=] {
-      Yield closed = work->CloseBlock(task, *block, findings);
-      work->DeleteWaypoints(waypoints);
+      Yield closed = CloseBlock(*work, task, *block, findings);
+      DeleteWaypoints(*work, waypoints);
       return closed;
     };
     step.keeping() == Step::IN_STORE
@@ -231,7 +231,7 @@ Future<std::vector<WrittenPart>> Owner::Write(std::shared_ptr<const Block> block
     parts.push_back(co_await scope_.Expect<WrittenPart>([&](const auto& done) {
       const auto write = [=, work = context_.work, task = task_.ToProto(),
                           attempt = context_.runtime.Random()] {
-        return work->WriteSlice(task, *block, *slice, carried, attempt);
+        return WriteSlice(*work, task, *block, *slice, carried, attempt);
       };
       context_.store_gate.Write(scope_, kWriteCost, write, done, context_.OnError(task_));
     }));

@@ -23,7 +23,7 @@ Future<> Trail::Look(const Step& step, const Span& span) {
 }
 
 void Trail::Read(const Step& step, const Rows& queries, const std::function<void()>& on_read) {
-  url_ = context_.work->WaypointUrl(step, *partition_, queries);
+  url_ = WaypointUrl(context_.plan(), step, *partition_, queries);
   const auto done = [this, on_read](std::optional<Waypoint> found) {
     is_stored_ = found.has_value();
     found_ = std::move(found);
@@ -31,7 +31,7 @@ void Trail::Read(const Step& step, const Rows& queries, const std::function<void
     on_read();
   };
   scope_.Try(
-      Scope::Lane::kStore, 0, [work = context_.work, url = url_] { return work->ReadWaypoint(url); }, done,
+      Scope::Lane::kStore, 0, [work = context_.work, url = url_] { return ReadWaypoint(*work, url); }, done,
       [done](const Error& /*error*/) { done(std::nullopt); });
 }
 
@@ -88,7 +88,7 @@ void Trail::Save(std::shared_ptr<const Span> span) {
   unsaved_seconds_ = 0;
   is_stored_ = true;
   const auto write = [work = context_.work, url = url_, answered = answered_, span = std::move(span)] {
-    work->SaveWaypoint(url, {answered, span->found()});
+    SaveWaypoint(*work, url, {answered, span->found()});
   };
   const auto rest = [this](const auto& /*result*/) { is_idle_ = true; };
   scope_.Try(Scope::Lane::kStore, 0, WithValue(write), rest, rest);

@@ -11,6 +11,7 @@
 
 #include "cluster/worker/job_context.h"
 #include "join/span.h"
+#include "work/steps/blocks.h"
 
 namespace nearjoin {
 

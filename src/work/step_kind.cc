@@ -1,0 +1,50 @@
+#include "work/step_kind.h"
+
+#include <array>
+
+#include "work/steps/family.h"
+
+namespace nearjoin {
+
+Family OpeningSteps(), TrainingSteps(), QuerySteps(), IdCheckSteps(), BaseSteps(), DealingSteps(),
+    CountingSteps(), ExclusionSteps(), CalibrationSteps(), BlockSteps(), IndexSteps();
+
+namespace {
+
+struct Families {
+  Families(std::initializer_list<Family> families) : in_order(families) {
+    for (const Family& family : in_order) {
+      for (const StepKind& each : family.kinds) kinds[each.kind] = each;
+    }
+  }
+
+  std::vector<Family> in_order;
+  std::array<StepKind, Step::Kind_ARRAYSIZE> kinds{};
+};
+
+// Each family comes after those whose steps it looks for.
+const Families& FamiliesOf(bool builds_index) {
+  static const Families of_join{OpeningSteps(),     TrainingSteps(), CountingSteps(), QuerySteps(),
+                                IdCheckSteps(),     BaseSteps(),     DealingSteps(),  ExclusionSteps(),
+                                CalibrationSteps(), BlockSteps()};
+  static const Families of_build{OpeningSteps(), TrainingSteps(), CountingSteps(), IndexSteps()};
+  return builds_index ? of_build : of_join;
+}
+
+}  // namespace
+
+const StepKind& KindOf(const Plan& plan, Step::Kind kind) {
+  return FamiliesOf(plan.has_index()).kinds.at(kind);
+}
+
+const StepKind& KindAt(const Plan& plan, uint32_t step) { return KindOf(plan, StepAt(plan, step).kind()); }
+
+bool IsBlock(const Step& step) { return FamiliesOf(/*builds_index=*/false).kinds.at(step.kind()).is_block; }
+
+void ListSteps(Plan& plan) {
+  for (const Family& family : FamiliesOf(plan.has_index()).in_order) {
+    if (family.add_steps != nullptr) family.add_steps(plan);
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,42 @@
+// Reads the base of a join, and sorts it into lists.
+#include "partition/base_deal.h"
+#include "work/steps/counting.h"
+
+namespace nearjoin {
+namespace {
+
+void AddBaseReading(Plan& plan) {
+  const bool exchanges = StripesAreGathered(plan);
+  Step& step = AddReading(plan, Step::READ_BASE, plan.chunks_size(),
+                          exchanges ? KeepingOf(plan.layout().base_on_scratch()) : Step::NOTHING);
+  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
+  if (!exchanges) {
+    // Holders read their own chunks. These tasks run after an error, to tell a bad chunk from a bad holder.
+    step.set_urgency(lists_skipped_rows ? Step::UNLESS_REPORTED : Step::ON_DEMAND);
+  } else if (!lists_skipped_rows) {
+    step.set_urgency(Step::UNLESS_WARM);
+  }
+}
+
+Yield ReadBase(const TaskRun& task) {
+  Receipt receipt;
+  const Rows rows = task.work.RowsOfChunk(task.index, task.room, receipt);
+  return {std::move(receipt), [&work = task.work, rows](const Findings& findings) {
+            return WithCounts(work.Listed(rows, findings));
+          }};
+}
+
+}  // namespace
+
+Family BaseSteps() {
+  return {AddBaseReading,
+          {{.kind = Step::READ_BASE,
+            .activity = "reading the base",
+            .run = ReadBase,
+            .is_swept = true,
+            .sorts_into_lists = [](const Plan& /*plan*/) { return true; },
+            .early_tasks =
+                [](const Plan& plan) { return plan.layout().deals_early() ? EarlyChunks(plan) : 0; }}}};
+}
+
+}  // namespace nearjoin

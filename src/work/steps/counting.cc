@@ -1,0 +1,73 @@
+#include "work/steps/counting.h"
+
+#include "index/index_planner.h"
+
+namespace nearjoin {
+namespace {
+
+// What one task may gather of the readers' counts.
+constexpr uint64_t kCountBytesPerTask = 2 * kMiB;
+constexpr uint64_t kBytesPerCount = 12;
+
+Yield AddCounts(const TaskRun& task) {
+  return YieldOf(
+      Product{{Selection::COUNTS, KeyedRows(task.input() ? task.input() : ListCounts().ToBatch())}});
+}
+
+}  // namespace
+
+void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool is_early) {
+  Step& source = *plan.mutable_steps(static_cast<int>(reading));
+  // Rows that cannot wait in memory for their lists are not read before there are some.
+  if (const StepNumber training = FindStep(plan, Step::TRAIN);
+      training && source.keeping() == Step::ON_SCRATCH && !is_early)
+    source.add_after(*training);
+  const uint64_t tasks = is_early ? KindAt(plan, reading).early_tasks(plan) : source.tasks();
+  const uint64_t counts = std::min(rows, std::min<uint64_t>(plan.fleet().workers(), tasks) * ListsOf(plan));
+  const uint64_t shares = std::min<uint64_t>(ListsOf(plan), counts * kBytesPerCount / kCountBytesPerTask);
+  const int first = plan.steps_size();
+  const StepNumber after = is_early ? LastFinding(plan) : reading;
+  if (shares >= 2) {
+    Step& adding = AddStep(plan, Step::ADD_COUNTS, shares, {after});
+    adding.set_keeping(Step::IN_MEMORY);
+    adding.set_urgency(source.urgency());
+  }
+  AddFinding(plan, kind, shares >= 2 ? first : after);
+  if (is_early) plan.mutable_steps(first)->set_overlaps(reading);
+}
+
+std::vector<Need> CountsFor(const TaskInPlan& task) {
+  const Plan& plan = task.plan;
+  const uint32_t source = task.step.has_overlaps() ? task.step.overlaps() : task.step.after(0);
+  Selection share =
+      SelectShare(Selection::COUNTS, task.index, task.step.tasks(), (uint64_t{ListsOf(plan)} << 32) - 1);
+  if (task.index + 1 == task.step.tasks()) share.mutable_ranges(0)->set_last(UINT64_MAX);
+  if (task.step.has_overlaps())
+    return {{source, CountUpTo(KindAt(plan, source).early_tasks(plan)), std::move(share)}};
+  if (StepAt(plan, source).kind() == Step::READ_BASE)
+    return ThoseWithTasks({BaseRows(task, std::move(share))});
+  return {AllOf(plan, source, std::move(share))};
+}
+
+Need BaseRows(const TaskInPlan& task, Selection selection) {
+  Need need = AllOf(task.plan, Step::READ_BASE, std::move(selection));
+  if (task.plan.has_index())
+    std::erase_if(need.tasks,
+                  [&](uint32_t chunk) { return !IndexNeedsChunk(task.plan, task.findings, chunk); });
+  return need;
+}
+
+Product WithCounts(const Batch& listed) {
+  const ListCounts counts = ListCounts::OfRows(listed);
+  return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
+}
+
+ListCounts CountsIn(const Batch& counts) {
+  ListCounts sums;
+  if (counts) sums.AddBatch(*counts);
+  return sums;
+}
+
+Family CountingSteps() { return {nullptr, {{Step::ADD_COUNTS, "counting the lists", CountsFor, AddCounts}}}; }
+
+}  // namespace nearjoin

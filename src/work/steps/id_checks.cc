@@ -1,0 +1,27 @@
+// Checks that no query id repeats.
+#include "join/id_check.h"
+#include "work/steps/family.h"
+
+namespace nearjoin {
+namespace {
+
+void AddIdChecks(Plan& plan) {
+  AddStep(plan, Step::CHECK_IDS, plan.layout().id_partitions(), {FindStep(plan, Step::READ_QUERIES)});
+}
+
+std::vector<Need> ShareOfIds(const TaskInPlan& task) {
+  return {AllOf(task.plan, Step::READ_QUERIES, task.Share(Selection::IDS))};
+}
+
+Yield CheckIds(const TaskRun& task) {
+  RequireUniqueIds(task.work.store(), task.plan.queries(), *task.input());
+  return {};
+}
+
+}  // namespace
+
+Family IdCheckSteps() {
+  return {AddIdChecks, {{Step::CHECK_IDS, "checking the query ids", ShareOfIds, CheckIds}}};
+}
+
+}  // namespace nearjoin
