@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/timeouts.h"
 #include "plan/status.h"
@@ -18,12 +19,15 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
 void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   const double now = runtime_.Now();
   if (error.kind() == ErrorKind::kUnavailable && !error.lacks_memory()) {
-    if (trouble_ != error.what()) spdlog::warn("trying again: {}", error.what());
     // A call that was given up has been trouble since it began, and the next may take as long.
     const double silence = runtime_.store().UnansweredUrl().empty() ? 0 : kStoreDeadlineSeconds;
     if (trouble_.empty() || now - last_trouble_at_ > kTroubleSeconds) first_trouble_at_ = now - silence;
     trouble_ = ToFailure(error).message();
     last_trouble_at_ = now + silence;
+    // A job's end deletes the folders in which its workers still write, and they hear of it a moment later.
+    const bool has_lasted = now - first_trouble_at_ >= kBeatSeconds;
+    if (has_lasted && std::exchange(logged_, trouble_) != trouble_)
+      spdlog::warn("trying again: {}", error.what());
   } else if (!failure_) {
     failure_ = ToFailure(error);
     failed_task_ = task;

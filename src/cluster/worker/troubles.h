@@ -33,6 +33,7 @@ class Troubles {
   std::optional<Failure> failure_;
   std::optional<TaskId> failed_task_;
   std::string trouble_;
+  std::string logged_;
   double first_trouble_at_ = 0;
   double last_trouble_at_ = 0;
   std::map<std::pair<uint32_t, std::optional<uint32_t>>, double> wanted_at_;

@@ -143,6 +143,14 @@ def test_a_repeated_query_id_is_refused_by_name_and_the_result_stays(nearjoin, t
     assert read_rows(tmp_path / "out") == brute_force(queries, base, 20)
 
 
+def test_a_job_that_fails_for_its_ids_does_not_first_blame_the_store(nearjoin, tmp_path):
+    """Its end deletes the folder in which a part is being written, though not in every run."""
+    twice = pa.concat_tables([make_table(np.eye(16))] * 2)
+    join = write_inputs(tmp_path, twice, twice)
+    for _ in range(40):
+        assert "warning" not in nearjoin.run(*join, code=INPUT).stderr
+
+
 def test_tables_of_different_dims_are_refused(nearjoin, tmp_path):
     join = write_inputs(tmp_path, make_table(np.ones((2, 3))), make_table(np.ones((2, 4))))
     assert "3 dimensions" in nearjoin.run(*join, code=INPUT).stderr
