@@ -1,22 +1,24 @@
 """The data files of a scan, each with what deletes rows from it. Only manifests are read."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from pyiceberg import manifest as manifests
 from pyiceberg.avro.file import AvroFile
-from pyiceberg.manifest import FileFormat, ManifestContent, ManifestEntryStatus
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent, ManifestEntryStatus
 from pyiceberg.table import DataScan, ManifestGroupPlanner
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.utils.concurrent import ExecutorFactory
 
 from nearjoin._errors import InputError
+from nearjoin._iceberg.equality import may_delete_rows
 from nearjoin._iceberg.floats import equate_nans, filter_for_files, restore_doubles
 from nearjoin._iceberg.places import COPY_HINT, lacks_snapshots
 from nearjoin._storage import store_error
 
 FIRST_WITH_VECTORS = 3  # Of the table format's versions.
-REWRITE_HINT = "compact the table first, for example with Spark's rewrite_data_files"
+REWRITE_HINT = "compact the table first, as Spark's rewrite_data_files does with a delete-file-threshold of 1"
 
 
 class DeletionVector(NamedTuple):
@@ -93,7 +95,7 @@ class _Planner(ManifestGroupPlanner):
     def _build_metrics_evaluator(self) -> Callable[[Any], bool]:
         """A delete file's statistics are not those of the rows that it deletes."""
         may_match = super()._build_metrics_evaluator()
-        return lambda file: file.content != manifests.DataFileContent.DATA or may_match(file)
+        return lambda file: file.content != DataFileContent.DATA or may_match(file)
 
 
 def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
@@ -109,7 +111,12 @@ def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
     if not isinstance(scan, DataScan) or (not vectors and scan._should_use_server_side_planning()):
         return list(scan.plan_files()), {}
 
+    entries = defaultdict(list)
+
     def is_left_to_pyiceberg(entry: Any) -> bool:
+        entries[entry.data_file.content].append(entry)
+        if entry.data_file.content == DataFileContent.EQUALITY_DELETES:
+            return False
         vector = vectors.get(entry.data_file.file_path)
         if vector and vector.sequence_number < entry.sequence_number:  # The file has been added again.
             del vectors[entry.data_file.file_path]
@@ -118,7 +125,11 @@ def _plan(scan: Any) -> tuple[list[Any], dict[str, DeletionVector]]:
     snapshot = scan.snapshot()
     listed = listed or (snapshot.manifests(scan.io) if snapshot else [])
     planner = _Planner(scan.table_metadata, scan.io, scan.row_filter, scan.case_sensitive, scan.options)
-    return list(planner.plan_files(listed, is_left_to_pyiceberg)), vectors
+    tasks = list(planner.plan_files(listed, is_left_to_pyiceberg))
+    deletes, data = entries[DataFileContent.EQUALITY_DELETES], entries[DataFileContent.DATA]
+    if may_delete_rows(deletes, data, scan.table_metadata):
+        raise NotImplementedError("equality deletes")  # As PyIceberg says of a catalog's own plan.
+    return tasks, vectors
 
 
 def _read_vectors(manifest: Any, io: Any) -> Iterator[tuple[str, DeletionVector]]:
