@@ -4,6 +4,7 @@ import os
 import re
 import sys
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from importlib import import_module
 from queue import SimpleQueue
 from threading import Thread
@@ -24,6 +25,7 @@ DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
 DUCKDB_ENDLESS_INTEGER = re.compile(r"\b(BIGNUM|VARINT)(?=$|[\[,)])")
 DUCKDB_BITS = re.compile(r"\bBIT(?=$|[\[,)])")
 DUCKDB_WITH_WHOLE_STREAMS = 2  # From this version on, it refuses a query beside an open stream.
+DUCKDB_FOR_POLARS = "duckdb.polars_io"
 LANCE_SAMPLE_ROWS = 16  # They tell how wide the rows are.
 LANCE_BATCHES_HELD = 8  # Or more, whatever its settings say.
 # Searches fetch their rows late anyway, a fast one needs its index, and deleted rows cannot be fetched.
@@ -104,6 +106,7 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
     If `is_packed`, a binary column may hold the vectors.
     """
     if is_instance(table, "polars", "LazyFrame"):
+        _refuse_duckdb_sources(table)
         return _scan_polars(_with_arrow_types(table, options))
     if isinstance(table, Iterator) and type(table).__module__.startswith("polars."):
         raise ValueError(
@@ -332,8 +335,35 @@ def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Ta
             casts.append(f"CAST({column} AS {held}) AS {column}")
     # A relation of its own, since the caller's would go on after any rows that it has fetched.
     relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
-    may_be_cut = int(sys.modules["duckdb"].__version__.partition(".")[0]) < DUCKDB_WITH_WHOLE_STREAMS
-    yield from _run_to_marked_end(relation) if may_be_cut else _run_relation(relation)
+    yield from _run_to_marked_end(relation) if _duckdb_cuts_streams() else _run_relation(relation)
+
+
+def _duckdb_cuts_streams() -> bool:
+    return int(sys.modules["duckdb"].__version__.partition(".")[0]) < DUCKDB_WITH_WHOLE_STREAMS
+
+
+def _refuse_duckdb_sources(frame: Any) -> None:
+    """No row marks the end of such a source, and polars itself may run the query that cuts it short."""
+    if DUCKDB_FOR_POLARS not in sys.modules or not _duckdb_cuts_streams():
+        return
+    if "PYTHON SCAN" in frame.explain(optimized=False) and DUCKDB_FOR_POLARS in _modules_of_sources(frame):
+        raise ValueError(
+            "it reads a lazy frame of DuckDB 1, which any other query of its connection cuts short",
+            "pass the relation itself, or make the frame with .pl() and without lazy=True",
+        )
+
+
+def _modules_of_sources(frame: Any) -> Iterator[str | None]:
+    """The text of a plan has one name for all sources in Python. polars wraps the function of each."""
+    plan = frame._ldf.visit()
+    nodes = [plan.get_node()]
+    while nodes:
+        plan.set_node(nodes.pop())
+        nodes += (inputs := plan.get_inputs())
+        with suppress(NotImplementedError):  # It cannot show some kinds of files.
+            if not inputs and type(source := plan.view_current_node()).__name__ == "PythonScan":
+                for cell in getattr(source.options[0], "__closure__", None) or ():
+                    yield getattr(cell.cell_contents, "__module__", None)
 
 
 def _run_relation(relation: Any) -> Iterator[pa.Table]:

@@ -4,7 +4,6 @@ import datetime
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
@@ -463,11 +462,12 @@ def test_a_relation_over_a_table_serves_many_calls():
     assert not nearjoin.join(QUERIES, items)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB shows it as a relation with no rows")
-def test_a_relation_over_a_spent_reader():
+def test_a_relation_over_a_reader_has_the_rows_that_are_left():
+    """A stream's rows are those that it gives nearjoin."""
+    (reader := make_table(BASE).to_reader(100)).read_next_batch()
+    assert_nearest(nearjoin.join(QUERIES, duckdb.from_arrow(reader)), allowed=np.arange(ROWS) >= 100)
     (reader := pa.table({"query_id": [0], "base_id": [0]}).to_reader()).read_all()
-    with suppress(nearjoin.InputError):
-        assert not nearjoin.join(BASE[:1], BASE[:1], exclude=duckdb.from_arrow(reader))
+    assert_nearest(nearjoin.join(BASE[:1], BASE, exclude=duckdb.from_arrow(reader)), BASE[:1])
 
 
 def test_the_hint_for_a_list_of_bytes_works():
@@ -488,14 +488,11 @@ def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path, form):
         nearjoin.join([[1.0, 1.0]], form(frame))
 
 
-@pytest.mark.parametrize("as_frames", [False, True])
-def test_threads_may_share_a_duckdb_connection(as_frames):
+def test_threads_may_share_a_duckdb_connection():
     connection = duckdb.connect()
     tables = [
         connection.sql("select range as id, [range::float] as vector from range(500000)") for _ in range(4)
     ]
-    if as_frames:
-        tables = [table.pl(1000, lazy=True) for table in tables]
     with ThreadPoolExecutor(4) as threads:
         results = list(threads.map(lambda base: nearjoin.join([[1e6]], base, 1, metric="l2"), tables))
     assert [result.to_numpy().base_ids.item() for result in results] == [499_999] * 4
@@ -523,16 +520,49 @@ def test_a_relation_that_another_query_cuts_short(monkeypatch, keeps_order):
         nearjoin.join([[1e6]], base, 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="DuckDB 1 ends it exactly as it ends a whole one"
-)
-def test_a_duckdb_reader_that_its_caller_cuts_short():
-    connection = duckdb.connect()
+def test_a_reader_that_its_caller_cuts_short_has_the_rows_that_it_gave():
+    """A stream's rows are those that it gives nearjoin."""
+    connection, given = duckdb.connect(), []
     reader = connection.sql(LONG_QUERY).to_arrow_reader(1000)
-    batches = (batch for batch in reader if connection.sql("select 1").fetchall())
-    with suppress(nearjoin.InputError):
-        result = nearjoin.join([[1e6]], pa.RecordBatchReader.from_batches(reader.schema, batches), 1)
-        assert result.report["base_rows"] == 500_000
+
+    def batches():
+        for batch in reader:
+            connection.sql("select 1").fetchall()
+            given.extend(batch["id"].to_pylist())
+            yield batch
+
+    result = nearjoin.join(
+        [[1e6]], pa.RecordBatchReader.from_batches(reader.schema, batches()), 1, metric="l2"
+    )
+    assert result.report["base_rows"] == len(given) < 500_000
+    assert result.to_numpy().base_ids.item() == max(given)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda frame: frame,
+        lambda frame: frame.join(frame.select("id"), on="id"),
+        lambda frame: pl.concat([frame.clear(), frame.map_batches(lambda rows: rows).cache()]),
+    ],
+    ids=["alone", "joined", "deep"],
+)
+def test_a_lazy_frame_of_duckdb_1_is_refused(use):
+    relation = duckdb.connect().from_arrow(make_table(BASE))
+    with pytest.raises(nearjoin.InputError, match="pass the relation"):
+        nearjoin.join(QUERIES, use(relation.pl(lazy=True)))
+    assert_nearest(nearjoin.join(QUERIES, use(relation.pl().lazy())))
+
+
+def test_other_scans_in_python_are_read_beside_duckdb(tmp_path):
+    duckdb.connect().sql("select 1").pl(lazy=True)
+    pq.write_table((rows := make_table(BASE))[600:], tmp_path / "rest")
+    parts = [
+        pl.scan_pyarrow_dataset(ds.dataset(rows[:300])),
+        pl.defer(lambda: pl.DataFrame(rows[300:600]), schema=pl.DataFrame(rows).schema),
+        pl.scan_parquet(tmp_path / "rest"),
+    ]
+    assert_nearest(nearjoin.join(QUERIES, pl.concat(parts)))
 
 
 @pytest.mark.parametrize(
