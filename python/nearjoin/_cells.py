@@ -50,6 +50,8 @@ def _is_of_integers(row: Any) -> bool:
 
 def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     """Gives a pandas column's rows in Arrow's form."""
+    if isinstance(column.dtype, sys.modules["pandas"].SparseDtype):
+        column = column.sparse.to_dense()
     if column.dtype == "category":
         return _category_slicer(column)
     if column.dtype != object:

@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,8 @@ from nearjoin._errors import InputError
 
 NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
 NUMBER = re.compile(r"[-+]?[\d.]+")
+# Where frames, series and labelled arrays keep the names of their columns and rows.
+LABELS = ("columns", "column_names", "colnames", "schema", "indexes", "index")
 CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, pa.ArrowException)
 
 
@@ -25,6 +27,27 @@ def is_pandas(table: object) -> bool:
 def is_wide(table: Any) -> bool:
     """Whether it is a frame with one column for each dim."""
     return is_pandas(table) and table.ndim == 2 and {dtype.kind for dtype in table.dtypes} == {"f"}
+
+
+def refuse_labels(table: Any, name: str) -> None:
+    """As a matrix, another library's table would have its ids scored as a dim, or replaced by row numbers."""
+    if isinstance(table, list | tuple):
+        row: Any = table[0] if table else ()
+        labels = row.index if is_pandas(row) else getattr(row, "_fields", getattr(row, "__fields__", ()))
+        has_labels = any(NAME_OF_AN_ID.fullmatch(str(label)) for label in labels)
+    else:
+        found = (getattr(table, attribute, None) for attribute in LABELS)
+        has_labels = any(_are_labels(each) for each in found)
+    if has_labels:
+        raise InputError(
+            f"{name} has labelled columns or rows, which nearjoin cannot read from a {type(table).__name__}",
+            f"pass it as a pandas frame or an Arrow table, or numpy.asarray({name}) if every column is a dim",
+        )
+
+
+def _are_labels(found: object) -> bool:
+    """Only a mapping is asked for its length, which a lazy index would compute."""
+    return bool(found) if isinstance(found, Mapping) else found is not None and not callable(found)
 
 
 def align_dims(queries: Any, base: Any) -> Any:
@@ -64,7 +87,8 @@ def read_frame(
     if not wide:
         return _pieces(_with_index(frame), options)
     _refuse_ids_among_dims(frame, name, id_column)
-    widest = np.result_type(*(getattr(dtype, "numpy_dtype", dtype) for dtype in set(frame.dtypes)))
+    dense = (getattr(dtype, "subtype", dtype) for dtype in set(frame.dtypes))
+    widest = np.result_type(*(getattr(dtype, "numpy_dtype", dtype) for dtype in dense))
     matrix = np.ascontiguousarray(frame.to_numpy(widest))
     labels = _with_index(frame.iloc[:, :0])
     if labels.shape[1] == 0:

@@ -20,6 +20,7 @@ from nearjoin._frames import (
     in_pieces,
     is_pandas,
     read_frame,
+    refuse_labels,
     refuse_promoted_columns,
 )
 from nearjoin._iceberg.places import is_read_in_place, s3_environment
@@ -239,6 +240,7 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         raise _NotATableError(
             f"{name} must be a path, a matrix or a table, not {type(table).__name__}; {advice}"
         )
+    refuse_labels(table, name)
     if str(getattr(table, "dtype", None)) == "torch.bfloat16":  # NumPy has no such type.
         table = table.float()
     if isinstance(table, list | tuple) and any(isinstance(row, bytes) for row in table):

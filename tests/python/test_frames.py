@@ -1,5 +1,7 @@
 """A frame's labels give the right rows, or a refusal whose hint does."""
 
+from types import SimpleNamespace
+
 import duckdb
 import numpy as np
 import pandas as pd
@@ -105,3 +107,40 @@ def test_keywords_name_fields_of_structs(library):
     found = nearjoin.join(table, table, exclude_self=True, base_columns="item.shop.mcc", **names).to_arrow()
     pairs = found.sort_by("query_id").select(["base_id", "base_item_shop_mcc"]).to_pydict()
     assert pairs == {"base_id": [12, 13, 10, 11], "base_item_shop_mcc": [0, 1, 0, 1]}
+
+
+class LabelledMatrix(SimpleNamespace):
+    """Another library's table, which NumPy can turn into a matrix."""
+
+    def __array__(self, *_, **__):
+        return BASE
+
+
+@pytest.mark.parametrize(
+    "base",
+    [
+        LabelledMatrix(columns=wide(BASE).columns, index=wide(BASE).index),
+        LabelledMatrix(colnames=list(wide(BASE))),
+        LabelledMatrix(indexes={"id": range(7, 7 + len(BASE))}),
+        list(wide(BASE[:, 1:]).itertuples()),
+        [row for _, row in wide(BASE[:, 1:]).assign(id=range(len(BASE))).iterrows()],
+    ],
+    ids=["as Dask's", "as Astropy's", "as xarray's", "named tuples", "series"],
+)
+def test_labels_are_never_dropped_for_a_matrix(base):
+    with pytest.raises(nearjoin.InputError, match="base has labelled columns or rows"):
+        nearjoin.join(QUERIES, base)
+
+
+def test_a_matrix_without_ids_among_its_labels_is_read():
+    for base in LabelledMatrix(indexes={}), list(wide(BASE).itertuples(index=False)):
+        assert_nearest(nearjoin.join(QUERIES, base))
+
+
+def test_sparse_columns_are_read():
+    base = np.maximum(BASE, 0)
+    frame = wide(base).astype(pd.SparseDtype("float32", 0))
+    for each in frame, frame.astype({"d0": "float64", "d1": "Float32"}).rename_axis("id"):
+        assert_nearest(nearjoin.join(QUERIES, each), base=base)
+    ids = pd.arrays.SparseArray(np.arange(len(BASE)))
+    assert_nearest(nearjoin.join(QUERIES, pd.DataFrame({"id": ids, "vector": list(BASE)})))
