@@ -1,3 +1,5 @@
+Overruled in part by [one identity for a job](../one-identity.md): keys with colons, indents or spaces are now read.
+
 # Requests were anonymous although a profile was named
 
 **Found by** an independent test of S3 settings.

@@ -5,6 +5,7 @@ import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -23,7 +24,8 @@ from nearjoin._frames import (
     refuse_labels,
     refuse_promoted_columns,
 )
-from nearjoin._iceberg.places import is_read_in_place, s3_environment
+from nearjoin._iceberg.places import is_read_in_place
+from nearjoin._iceberg.settings import encryption_of, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
 from nearjoin._spent import refusing_spent
@@ -117,7 +119,9 @@ def _locate(arguments: Mapping[str, Any]) -> tuple[dict[str, Any], list[Any]]:
 def _reach_s3(arguments: Mapping[str, Any], on_s3: list[Any]) -> dict[str, object]:
     """A cluster's nodes have their own settings."""
     tables = [arguments.get(name) for name in (*TABLES, "out", "index")]
-    return {"environment": s3_environment(tables, on_s3)} if arguments.get("cluster") is None else {}
+    on_cluster = arguments.get("cluster") is not None
+    encryption = encryption_of(arguments.get("out"), on_cluster)
+    return {} if on_cluster else {"environment": s3_environment(tables, on_s3) | encryption}
 
 
 def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[str, object], bool]:
@@ -313,7 +317,7 @@ def _require_shared_ids(
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
     found = {
-        name: find_numbering(table, PREFIXES[name], arguments, s3_environment([given[name]], on_s3))
+        name: find_numbering(table, PREFIXES[name], arguments, partial(s3_environment, [given[name]], on_s3))
         for name, table in tables.items()
     }
     if any(each.is_empty for each in found.values()):

@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from pyarrow import fs
 
 from nearjoin._checksums import check_entry, check_footer
-from nearjoin._errors import InputError
+from nearjoin._errors import Error, InputError
 from nearjoin._process import Report
 from nearjoin._storage import S3_SCHEME, open_url, store_error
 
@@ -40,7 +40,7 @@ class Output:
         self._content: bytes | None = None
         if report["version"] is None:
             # The job did commit. Only a read of its rows may fail.
-            with suppress(OSError), self._open() as file:
+            with suppress(OSError, Error), self._open() as file:
                 self._content = file.read() if file.size() <= KEPT_FILE_BYTES else None
 
     def read(self) -> tuple[pa.Table, Notes]:

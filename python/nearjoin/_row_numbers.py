@@ -5,7 +5,7 @@ import math
 import os
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from operator import ne
 from typing import Any, NamedTuple, TypeAlias
 
@@ -38,7 +38,7 @@ class Numbering(NamedTuple):
 
 
 def find_numbering(
-    table: Copy | Locations, prefix: str, options: Mapping[str, Any], environment: Mapping[str, str]
+    table: Copy | Locations, prefix: str, options: Mapping[str, Any], environment: Callable[[], object]
 ) -> Numbering:
     """As the program finds it with the `options` of a join. Each table may have its own way to S3."""
     if isinstance(table, Copy):
@@ -46,7 +46,7 @@ def find_numbering(
     alone = {side + key: options.get(prefix + key) for side in PREFIXES.values() for key in OPTIONS_OF_ONE}
     alone |= {key: options.get(key) for key in OPTIONS_OF_BOTH} | dict.fromkeys(PREFIXES, table)
     try:
-        found = run(["explain"], {**alone, **ROOM_FOR_ANY_JOB, "environment": environment})["base_table"]
+        found = run(["explain"], {**alone, **ROOM_FOR_ANY_JOB, "environment": environment()})["base_table"]
     except Error:  # The job itself names the cause, unless its cluster reaches what this machine cannot.
         return Numbering(
             _paths(table)[0].endswith((".npy", ".fvecs")) or None, options.get(prefix + "version")

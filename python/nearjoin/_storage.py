@@ -11,7 +11,7 @@ import socket
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
@@ -24,6 +24,7 @@ from pyarrow import fs
 
 import nearjoin_engine
 from nearjoin._errors import Error, InputError, UnavailableError, UsageError
+from nearjoin._faults import is_passing
 from nearjoin._lifetime import if_python_ends
 from nearjoin._options import Location
 from nearjoin._process import LOGGER, Report, run
@@ -31,11 +32,6 @@ from nearjoin._process import LOGGER, Report, run
 S3_SCHEME = "s3://"
 OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
 FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
-# Curl's codes 60 and 77 are about certificates.
-PASSING_FAULT = re.compile(
-    r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|INTERNAL_FAILURE|REQUEST_TIMEOUT"
-    r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
-)
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 HAND_OVER_SUFFIX = ".nearjoin-hand-over"  # No late write of a node makes such a folder anew.
 REMOVE = ("rm", "-rf", "--")
@@ -57,12 +53,12 @@ def open_url(url: str) -> tuple[fs.FileSystem, str]:
     return fs.S3FileSystem(**s3_settings(bucket=path.partition("/")[0])), path
 
 
-def s3_settings(bucket: str = "") -> dict[str, str | None]:
-    """Those that Arrow does not look up, as it does most keys and the usual region."""
+def s3_settings(bucket: str = "", environment: Mapping[str, str] | None = None) -> dict[str, str | None]:
+    """Arrow looks up only the usual region and the machine's role. `environment` has further variables."""
     source, sink = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)  # It keeps the keys off the disk.
     with open(source, "rb") as pipe, open(sink, "wb"):
         question = {"bucket": bucket or None, "keys_pipe": f"/dev/fd/{sink}"}
-        found = run(["s3-settings"], question, inherited=[sink])
+        found = run(["s3-settings"], {**question, "environment": environment or {}}, inherited=[sink])
         keys = json.loads(pipe.read() or "{}")
     server = urlsplit(found["endpoint"] or "https://s3.amazonaws.com")
     uses_proxy = found["uses_proxy"] and not proxy_bypass(server.netloc)
@@ -77,7 +73,7 @@ def s3_settings(bucket: str = "") -> dict[str, str | None]:
 
 def store_error(action: str, error: OSError, job_id: str | None = None) -> Error:
     """Arrow gives one type to all that can go wrong in a store."""
-    kind = UnavailableError if error.errno in NO_ROOM or PASSING_FAULT.search(str(error)) else InputError
+    kind = UnavailableError if error.errno in NO_ROOM or is_passing(error) else InputError
     return kind(f"Python cannot {action}: {error}", job_id=job_id)
 
 

@@ -15,7 +15,7 @@ void AddFilesCommand(CLI::App& app, Console& console);       // files
 void AddCheckCommands(CLI::App& app, Console& console);      // verify, digest, recall, combine
 void AddGenerateCommand(CLI::App& app, Console& console);    // generate
 void AddClusterCommands(CLI::App& app, Console& console);    // cluster up, cluster down, credentials
-void AddS3SettingsCommand(CLI::App& app, Console& console);  // s3-settings
+void AddS3SettingsCommand(CLI::App& app, Console& console);  // s3-settings, s3-fault
 void AddHandOverCommands(CLI::App& app, Console& console);   // s3-put, s3-remove
 void AddNodeCommands(CLI::App& app);                         // coordinator, worker
 

@@ -21,6 +21,7 @@
 
 #include "base/error.h"
 #include "store/s3_endpoint.h"
+#include "store/s3_errors.h"
 #include "store/s3_keys.h"
 #include "store/s3_settings.h"
 #include "store/s3_silence.h"
@@ -61,7 +62,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     }
     auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
     unsent->SetClientErrorType(Aws::Client::CoreErrors::MISSING_AUTHENTICATION_TOKEN);
-    unsent->SetClientErrorMessage("the source of the AWS credentials gave none");
+    unsent->SetClientErrorMessage(NoKeys().GetMessage());
     return unsent;
   }
 

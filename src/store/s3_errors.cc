@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "store/s3_settings.h"
+
 namespace nearjoin {
 namespace {
 
@@ -34,8 +36,8 @@ std::string HintFor(const S3Error& error) {
   if (IsCertificateFault(error)) return "set AWS_CA_BUNDLE to the certificate of the server's authority";
   if (IsExpiredToken(error)) return "renew the AWS credentials";
   if (error.GetErrorType() == Aws::S3::S3Errors::MISSING_AUTHENTICATION_TOKEN)
-    return "check the source of the AWS credentials, such as AWS_PROFILE and that profile's keys or "
-           "credential_process";
+    return "check the source of the AWS credentials, such as AWS_SECRET_ACCESS_KEY, or AWS_PROFILE and "
+           "that profile's keys, role, login or credential_process";
   if (IsSlowDown(error)) return "the store is overloaded: try again later";
   if (IsPassing(error))
     return "check that the store is up and that AWS_ENDPOINT_URL is right, then try again";
@@ -88,6 +90,21 @@ S3Error UnconvincingReply(const std::string& flaw) {
 S3Error SilentRequest() {
   return Aws::Client::AWSError(Aws::S3::S3Errors::REQUEST_TIMEOUT, "RequestTimeout", "the request timed out",
                                /*isRetryable=*/true);
+}
+
+S3Error NoKeys() {
+  return Aws::Client::AWSError(Aws::S3::S3Errors::MISSING_AUTHENTICATION_TOKEN, "",
+                               "the source of the AWS credentials gave none", /*isRetryable=*/true);
+}
+
+bool IsPassingS3Fault(int status, const std::string& code, const std::string& message) {
+  Aws::Client::CoreErrorsMapper::InitCoreErrorsMapper();
+  S3Error error = Aws::Client::CoreErrorsMapper::GetErrorForName(code.c_str());
+  error.SetResponseCode(static_cast<Aws::Http::HttpResponseCode>(status));
+  error.SetExceptionName(code);
+  error.SetMessage(message);
+  // That client opens an object with a HEAD, whose reply has no code to tell an expired token or KMS by.
+  return IsPassing(error) || (status == 400 && code.empty());
 }
 
 Error S3Failure(std::string_view action, const std::string& url, const S3Error& error) {

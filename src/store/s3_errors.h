@@ -32,6 +32,8 @@ std::string RegionNamedBy(const S3Error& error);
 S3Error UnconvincingReply(const std::string& flaw);
 // The timeout of a request that we have cut.
 S3Error SilentRequest();
+// The error of a request that is not sent, since the source of its keys has failed.
+S3Error NoKeys();
 
 // For a call that failed in the end, such as ("read", url).
 Error S3Failure(std::string_view action, const std::string& url, const S3Error& error);

@@ -1,14 +1,17 @@
 #include "store/s3_keys.h"
 
-#include <absl/strings/ascii.h>
-#include <aws/core/auth/GeneralHTTPCredentialsProvider.h>
+#include <aws/core/auth/LoginCredentialsProvider.h>
 #include <aws/core/auth/ProfileCredentialsProvider.h>
 #include <aws/core/auth/SSOCredentialsProvider.h>
 #include <aws/core/auth/STSCredentialsProvider.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/platform/Environment.h>
 
+#include <mutex>
+
 #include "store/s3_client.h"
+#include "store/s3_errors.h"
+#include "store/s3_profile.h"
 #include "store/s3_settings.h"
 
 namespace nearjoin {
@@ -21,56 +24,63 @@ bool Is(const Aws::Auth::AWSCredentialsProvider& source) {
   return dynamic_cast<const Source*>(&source) != nullptr;
 }
 
-bool HasSetting(const std::string& profile, const char* name) {
-  return !Aws::Config::GetCachedCredentialsProfile(profile).GetValue(name).empty() ||
-         !Aws::Config::GetCachedConfigValue(profile, name).empty();
-}
+bool IsSet(const char* variable) { return !Aws::Environment::GetEnv(variable).empty(); }
 
-// A profile that has a key, or that cannot be found, leaves the choice to no later source.
-bool IsMeantToGiveKeys(const std::string& profile) {
-  if (!Aws::Config::HasCachedConfigProfile(profile) && !Aws::Config::HasCachedCredentialsProfile(profile))
-    return profile != "default";
-  return HasSetting(profile, "aws_access_key_id");
-}
-
-bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const std::string& profile) {
-  const auto variable = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
-  const auto setting = [&](const char* name) { return HasSetting(profile, name); };
-  if (Is<Aws::Auth::ProfileCredentialsProvider>(source))
-    return setting("credential_process") || setting("source_profile") || setting("credential_source");
-  if (Is<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(source))
-    return variable("AWS_WEB_IDENTITY_TOKEN_FILE") || setting("web_identity_token_file");
-  if (Is<Aws::Auth::SSOCredentialsProvider>(source)) return setting("sso_role_name");
-  return Is<Aws::Auth::GeneralHTTPCredentialsProvider>(source);  // The chain has one only for a container.
-}
-
-// The other AWS tools read these names in upper case too. Empty if the SDK overlooks none.
-Aws::Auth::AWSCredentials KeysInUpperCase(const std::string& profile) {
-  for (const auto& section :
-       {Aws::Config::GetCachedCredentialsProfile(profile), Aws::Config::GetCachedConfigProfile(profile)}) {
-    bool is_overlooked = false;
-    const auto value = [&](const std::string& name) {
-      const std::string upper = section.GetValue(absl::AsciiStrToUpper(name));
-      is_overlooked |= !upper.empty();
-      return upper.empty() ? section.GetValue(name) : upper;
-    };
-    Aws::Auth::AWSCredentials keys(value("aws_access_key_id"), value("aws_secret_access_key"),
-                                   value("aws_session_token"));
-    if (is_overlooked) return keys;
-    if (!keys.GetAWSAccessKeyId().empty()) break;
+bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const S3Profile& profile) {
+  if (Is<Aws::Auth::EnvironmentAWSCredentialsProvider>(source)) return IsSet("AWS_ACCESS_KEY_ID");
+  if (Is<Aws::Auth::ProfileCredentialsProvider>(source)) {
+    return !profile.is_found() || profile.Has("aws_access_key_id") || profile.Has("credential_process") ||
+           profile.Has("source_profile") || profile.Has("credential_source");
   }
-  return {};
+  if (Is<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(source))
+    return IsSet("AWS_WEB_IDENTITY_TOKEN_FILE") || profile.Has("web_identity_token_file") ||
+           profile.Has("role_arn");
+  if (Is<Aws::Auth::SSOCredentialsProvider>(source))
+    return profile.Has("sso_role_name") || profile.Has("sso_account_id");
+  return Is<Aws::Auth::LoginCredentialsProvider>(source) && profile.Has("login_session");
+}
+
+// Gives a profile's plain keys, and reads them again in case another tool renews them.
+class PlainKeys final : public Aws::Auth::AWSCredentialsProvider {
+ public:
+  explicit PlainKeys(std::string profile) : profile_(std::move(profile)) {}
+
+  Aws::Auth::AWSCredentials GetAWSCredentials() override {
+    const std::scoped_lock lock(mutex_);
+    if (IsTimeToRefresh(kRereadMs) || keys_.GetAWSSecretKey().empty()) {
+      keys_ = S3Profile(profile_).Keys();
+      Reload();
+    }
+    return keys_;
+  }
+
+ private:
+  static constexpr long kRereadMs = 10'000;
+
+  const std::string profile_;
+  std::mutex mutex_;
+  Aws::Auth::AWSCredentials keys_;
+};
+
+// Null if the SDK overlooks a role or a process, and would take the profile's plain keys for it.
+std::shared_ptr<Aws::Auth::AWSCredentialsProvider> SourceOfProfile(
+    const std::shared_ptr<Aws::Auth::AWSCredentialsProvider>& of_sdk, const std::string& name,
+    const S3Profile& profile) {
+  if (!profile.Has("aws_access_key_id")) return of_sdk;
+  const char* const rival = profile.SettingBeforeKeys();
+  if (rival == nullptr) return std::make_shared<PlainKeys>(name);
+  const bool is_seen = !Aws::Config::GetCachedCredentialsProfile(name).GetValue(rival).empty() ||
+                       !Aws::Config::GetCachedConfigValue(name, rival).empty();
+  return is_seen ? of_sdk : nullptr;
 }
 
 }  // namespace
 
-std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& settings) {
-  const std::string named = Aws::Environment::GetEnv("AWS_DEFAULT_PROFILE");
-  const std::string of_arrow = Aws::Environment::GetEnv("AWS_PROFILE");
-  const bool has_same_profile = named.empty() || named == (of_arrow.empty() ? "default" : of_arrow);
-  if (has_same_profile && KeysInUpperCase(Aws::Auth::GetConfigProfileName()).IsEmpty()) return {};
-  const Aws::Auth::AWSCredentials keys = S3Keys(S3Configuration(settings)).GetAWSCredentials();
-  if (keys.IsEmpty()) return {};
+std::map<std::string, std::string> FindNamedKeys(const S3Settings& settings) {
+  S3Keys source(S3Configuration(settings));
+  if (!source.names_a_source()) return {};
+  const Aws::Auth::AWSCredentials keys = source.GetAWSCredentials();
+  if (keys.IsEmpty()) throw S3Failure("reach", "S3", NoKeys());
   return {{"access_key", keys.GetAWSAccessKeyId()},
           {"secret_key", keys.GetAWSSecretKey()},
           {"session_token", keys.GetSessionToken()}};
@@ -78,19 +88,19 @@ std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& set
 
 // A node may start while its source is away. No later one stands in for that, and nor does anonymity.
 S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
+  if (IsSet("NEARJOIN_CATALOG_ANONYMOUS")) return;  // Python sets it for an Iceberg table.
+  const std::string name = Aws::Auth::GetConfigProfileName();
+  const S3Profile profile(name);
   const Aws::Auth::DefaultAWSCredentialsProviderChain chain(config.ResolveCredentialProviderConfig());
-  for (const auto& source : chain.GetProviders()) {
-    sources_.push_back(source);
-    names_a_source_ = IsNamed(*source, config.profileName);
-    if (names_a_source_) break;
-    if (!Is<Aws::Auth::ProfileCredentialsProvider>(*source)) continue;
-    // They come before any keys that the SDK finds in the profile, but not before its role.
-    sources_.insert(
-        sources_.end() - (HasSetting(config.profileName, "role_arn") ? 0 : 1),
-        std::make_shared<Aws::Auth::SimpleAWSCredentialsProvider>(KeysInUpperCase(config.profileName)));
-    names_a_source_ = IsMeantToGiveKeys(Aws::Auth::GetConfigProfileName());
-    if (names_a_source_) break;
+  for (auto source : chain.GetProviders()) {
+    names_a_source_ = IsNamed(*source, profile);
+    if (Is<Aws::Auth::ProfileCredentialsProvider>(*source)) source = SourceOfProfile(source, name, profile);
+    if (source) sources_.push_back(source);
+    if (names_a_source_) return;
   }
+  // The chain ends with a container's source, but leaves it out if its address is not allowed.
+  names_a_source_ =
+      IsSet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") || IsSet("AWS_CONTAINER_CREDENTIALS_FULL_URI");
 }
 
 Aws::Auth::AWSCredentials S3Keys::GetAWSCredentials() {

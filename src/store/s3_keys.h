@@ -15,6 +15,8 @@ class S3Keys final : public Aws::Auth::AWSCredentialsProvider {
   explicit S3Keys(const Aws::Client::ClientConfiguration& config);
 
   Aws::Auth::AWSCredentials GetAWSCredentials() override;
+  // The settings say where the keys come from, so no request may go without them.
+  bool names_a_source() const { return names_a_source_; }
 
   // Whether the calling thread's latest request should have had keys, and got none. The SDK signs and sends a
   // request on one thread, and gives a source no other way to report a failure.

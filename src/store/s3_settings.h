@@ -20,9 +20,12 @@ struct S3Settings {
 // Sends no request. Throws kInput if it is in doubt which server is meant, or a setting makes no sense.
 S3Settings FindS3Settings();
 
-// The program's keys, by pyarrow's names, if Arrow would look for others. It knows neither
-// AWS_DEFAULT_PROFILE nor names in upper case. Otherwise it finds them itself, and so can renew them.
-std::map<std::string, std::string> FindKeysThatArrowMisses(const S3Settings& settings);
+// The keys that the settings name, by pyarrow's names, since Arrow's own search may end at another identity.
+// Empty if they name none. Throws kUnavailable if their source fails.
+std::map<std::string, std::string> FindNamedKeys(const S3Settings& settings);
+
+// Whether an error that Python's own client got is a passing fault. `status` is negative if no reply came.
+bool IsPassingS3Fault(int status, const std::string& code, const std::string& message);
 
 // Asks the store once. Empty unless it names another region than that of the settings.
 std::string FindS3Region(const std::string& bucket);

@@ -37,7 +37,8 @@ from rest_catalog import through_rest
 from s3_front import s3_front
 
 import nearjoin
-from nearjoin._iceberg.places import place, s3_environment
+from nearjoin._iceberg.places import place
+from nearjoin._iceberg.settings import s3_environment
 from nearjoin._inputs import locate_stored
 from nearjoin._process import run
 
@@ -638,6 +639,50 @@ def test_exclude_self_looks_at_files_in_the_catalogs_s3(tmp_path, minio, monkeyp
     assert_nearest(result, BASE[:9], allowed=~np.eye(9, len(BASE), dtype=bool))
     with pytest.raises(nearjoin.UsageError, match="row numbers"):
         nearjoin.join(table.scan().select("vector"), ROWS, exclude_self=True)
+
+
+def id_bounds(low, high):
+    sides = {"lower_bounds": low, "upper_bounds": high}
+    return {side: {1: id_.to_bytes(8, "little", signed=True)} for side, id_ in sides.items()}
+
+
+@pytest.mark.parametrize(
+    ("entry", "may_hit"),
+    [
+        ({"sequence": 1}, False),
+        ({"sequence": 2}, True),
+        (id_bounds(900, 999), False),
+        (id_bounds(-9, -1), False),
+        (id_bounds(899, 999), True),
+        (id_bounds(-9, 0), True),
+        (id_bounds(900, 999) | {"equality_ids": [3]}, True),
+    ],
+)
+def test_equality_deletes_that_hit_no_row_are_read(tmp_path, entry, may_hit):
+    table = in_three_files(tmp_path)
+    delete = write(table, "parquet", b"rows") | {"record_count": 1, "content": EQUALITY, "equality_ids": [1]}
+    table = commit(table, [delete | entry])
+    if may_hit:
+        with pytest.raises(nearjoin.InputError, match="equality deletes"):
+            nearjoin.join(QUERIES, table)
+    else:
+        assert_nearest(nearjoin.join(QUERIES, table))
+
+
+@pytest.mark.parametrize("shop", [2, 3, None])
+def test_an_equality_delete_hits_only_its_partition_or_all(tmp_path, shop):
+    table = new_table(tmp_path, ROWS.schema)
+    table.update_spec().add_identity("shop").commit()
+    table.append(ROWS)
+    if shop is None:
+        table.update_spec().remove_field("shop").commit()
+    delete = {"content": EQUALITY, "equality_ids": [1], "partition": Record(shop) if shop else Record()}
+    table = commit(table, [write(table, "parquet", b"rows") | {"record_count": 1} | delete])
+    if shop == 3:
+        assert_nearest(nearjoin.join(QUERIES, table))
+    else:
+        with pytest.raises(nearjoin.InputError, match="equality deletes"):
+            nearjoin.join(QUERIES, table)
 
 
 def test_a_filter_does_not_hide_an_equality_delete(tmp_path):

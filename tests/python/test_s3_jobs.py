@@ -10,15 +10,17 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from botocore.exceptions import ClientError
 from deltalake import DeltaTable, write_deltalake
 from harness import TIMEOUT_SECONDS, wait_until
 from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
+from pyarrow import fs
 from s3_front import Exchange, in_regions, s3_front
 
 import nearjoin
-from nearjoin._storage import s3_settings
+from nearjoin._storage import s3_settings, store_error
 
 
 @pytest.fixture(scope="module")
@@ -343,3 +345,43 @@ def test_a_result_is_read_after_a_checkpoint_with_a_sidecar(server):
         {"sidecar": {"path": "adds.parquet", "sizeInBytes": sidecar.tell(), "modificationTime": 1}},
     )
     assert_nearest(nearjoin.join(QUERIES, BASE, out=f"s3://{bucket}/t"))
+
+
+def test_python_reads_under_no_other_identity(server, monkeypatch, tmp_path):
+    keys = f"aws_access_key_id={server.access_key}\naws_secret_access_key={server.secret_key}"
+    (file := tmp_path / "credentials").write_text(f"[default]\n{keys}\n")
+    bucket = server.new_bucket()
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(file))
+        monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+        result = nearjoin.join(QUERIES, BASE, out=f"{bucket}/result.parquet", cluster=cluster)
+    with pytest.raises(nearjoin.UnavailableError, match="credentials gave none"):
+        result.to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "kind"),
+    [
+        (400, "ExpiredToken", nearjoin.UnavailableError),
+        (400, "KMS.ThrottlingException", nearjoin.UnavailableError),
+        (400, "ThrottlingException", nearjoin.UnavailableError),
+        (403, "QuotaExceeded", nearjoin.UnavailableError),
+        (409, "OperationAborted", nearjoin.UnavailableError),
+        (500, "InternalError", nearjoin.UnavailableError),
+        (503, "SlowDown", nearjoin.UnavailableError),
+        (400, "KMS.DisabledException", nearjoin.InputError),
+        (403, "AccessDenied", nearjoin.InputError),
+        (501, "NotImplemented", nearjoin.InputError),
+    ],
+)
+def test_python_tells_passing_faults_as_the_program_does(server, status, code, kind):
+    with s3_front(server, lambda exchange: exchange.refuse(status, code)) as env:
+        settings = {"endpoint_override": env["AWS_ENDPOINT_URL"], "region": env["AWS_REGION"]}
+        arrow = fs.S3FileSystem(**settings, retry_strategy=fs.AwsStandardS3RetryStrategy(1))
+        with pytest.raises(OSError) as of_arrow:
+            arrow.get_file_info(fs.FileSelector("bucket/t"))
+    of_s3fs = PermissionError("no")
+    of_s3fs.__cause__ = ClientError(
+        {"Error": {"Code": code}, "ResponseMetadata": {"HTTPStatusCode": status}}, ""
+    )
+    assert [type(store_error("read", error)) for error in (of_arrow.value, of_s3fs)] == [kind, kind]

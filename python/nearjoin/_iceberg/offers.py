@@ -21,6 +21,7 @@ from pyiceberg.table.snapshots import Snapshot
 from nearjoin._checksums import check_record
 from nearjoin._errors import InputError
 from nearjoin._iceberg.places import lacks_snapshots
+from nearjoin._iceberg.settings import with_keys_of_profile
 from nearjoin._iceberg.syncing import sync
 
 FORMAT_VERSION = 1
@@ -84,7 +85,7 @@ class Offers:
         self._table = table
         self.folder = folder
         self.label = label
-        io = PyArrowFileIO(table.io.properties)
+        io = PyArrowFileIO(with_keys_of_profile(table.io.properties, folder))
         scheme, host, self._root = io.parse_location(folder)
         self.files = io.fs_by_scheme(scheme, host)
         self._offers = f"_offers/{label}" if label else "_offers"

@@ -14,6 +14,7 @@ from pyiceberg.table import StagedTable, StaticTable, Table
 from pyiceberg.table.snapshots import Snapshot
 
 from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
+from nearjoin._faults import is_passing
 from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
 from nearjoin._iceberg.folders import current_folder, earlier_folders, folder_at
 from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
@@ -24,7 +25,7 @@ from nearjoin._iceberg.units import columns_with_units
 from nearjoin._options import as_arguments
 from nearjoin._output import NOTES, Parts
 from nearjoin._process import LOGGER, Report, if_interrupted
-from nearjoin._storage import PASSING_FAULT, S3_SCHEME
+from nearjoin._storage import S3_SCHEME
 
 PATIENCE_SECONDS = 60.0
 LASTING_FAULTS = (
@@ -174,8 +175,8 @@ class IcebergOutput:
 
 
 def _is_lasting(error: Exception) -> bool:
-    is_refused = "AWS Error" in str(error) and not PASSING_FAULT.search(str(error))
-    return is_refused or isinstance(error, LASTING_FAULTS)
+    passes = is_passing(error)
+    return isinstance(error, LASTING_FAULTS) if passes is None else not passes
 
 
 def _tidy(offers: Offers) -> None:

@@ -11,6 +11,7 @@ import pytest
 from harness import INPUT, UNAVAILABLE
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, write_inputs
+from s3_front import s3_front
 
 QUERIES = make_table(np.random.default_rng(0).normal(size=(20, 8)).astype(np.float32))
 BASE = make_table(np.random.default_rng(1).normal(size=(300, 8)).astype(np.float32))
@@ -114,23 +115,81 @@ def test_a_source_that_stays_away_is_named(nearjoin, minio, bucket, tmp_path):
     assert "the source of the AWS credentials gave none" in refusal
 
 
+KEYS = "aws_access_key_id = ID\naws_secret_access_key = SECRET\n"
+OTHER_KEYS = "aws_access_key_id = other\naws_secret_access_key = other\n"
+
+
+@pytest.fixture
+def with_files(minio, tmp_path, another_identity):
+    """Gives the variables for the two AWS files, in which ID and SECRET are the store's."""
+
+    def variables(credentials, config=""):
+        files = {"AWS_SHARED_CREDENTIALS_FILE": credentials, "AWS_CONFIG_FILE": config}
+        for name, text in files.items():
+            keys = text.replace(" ID", f" {minio.access_key}").replace(" SECRET", f" {minio.secret_key}")
+            (tmp_path / name).write_text(keys)
+        paths = {name: str(tmp_path / name) for name in files}
+        return without_keys(minio) | another_identity | paths | {"HOME": str(tmp_path)}
+
+    return variables
+
+
 @pytest.mark.parametrize(
-    ("profile", "heading", "line"),
-    [("nigth", "night", "{} = a"), ("a b", "a b", "{} = a"), ("p", "p", "  {} = a"), ("p", "p", "{}: a")],
-    ids=["mistyped", "a space", "indented", "colons"],
+    ("profile", "credentials", "config"),
+    [
+        ("", "[default]\n" + KEYS.replace(" =", ":"), ""),
+        ("", "[default]\n" + KEYS.replace(" =", ":"), "[default]\n" + OTHER_KEYS),
+        ("", "[default]\n" + KEYS.replace("aws_", "Aws_"), ""),
+        ("", "[default]\n" + KEYS.replace("\n", " # Ours\r\n") + "[other]\n" + OTHER_KEYS, ""),
+        ("", "[default]\n" + KEYS.replace(" =", ":"), "[default]\ncredential_process = false\n"),
+        ("p", "[p]\n" + KEYS.replace("aws_", "  aws_"), ""),
+        ("a b", "[a b]\n" + KEYS, ""),
+        ("a b", "", f'[profile "a b"]\n{KEYS}s3 =\n  aws_access_key_id = other\n[profile a]\n{OTHER_KEYS}'),
+    ],
+    ids=["colons", "two files", "mixed case", "comments", "a later process", "indented", "a space", "config"],
 )
-def test_nothing_stands_in_for_a_named_profile(
-    nearjoin, minio, bucket, tmp_path, another_identity, profile, heading, line
+def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, profile, credentials, config):
+    nearjoin.run(*join, env=with_files(credentials, config) | {"AWS_PROFILE": profile})
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+
+
+@pytest.mark.parametrize(
+    ("variables", "credentials", "config"),
+    [
+        ({"AWS_PROFILE": "nigth"}, "[night]\n" + KEYS, ""),
+        ({"AWS_ACCESS_KEY_ID": "named"}, "[default]\n" + KEYS, ""),
+        ({}, "[default]\naws_access_key_id: named\n", "[default]\n" + KEYS),
+        ({}, "", "[default]\nlogin_session = arn:aws:iam::1:user/night\n"),
+        ({}, "", "[default]\nsso_account_id = 1\n"),
+        ({}, "", "[default]\ncredential_process: false\n"),
+        ({}, "", "[default]\ncredential_process = false\n[profile other]\nstray\n"),
+        ({}, "", "[default]\nrole_arn = arn:aws:iam::1:role/night\n"),
+        ({}, "[default]\n" + KEYS, "[default]\nrole_arn: arn:aws:iam::1:role/night\n"),
+        ({"AWS_CONTAINER_CREDENTIALS_FULL_URI": "nowhere"}, "", ""),
+    ],
+    ids=[
+        "mistyped",
+        "no secret",
+        "half a profile",
+        "login",
+        "sso",
+        "process",
+        "stray line",
+        "role",
+        "role and keys",
+        "container",
+    ],
+)
+def test_nothing_stands_in_for_named_keys(
+    nearjoin, minio, bucket, with_files, variables, credentials, config
 ):
-    keys = map(line.format, ["aws_access_key_id", "aws_secret_access_key"])
-    (file := tmp_path / "credentials").write_text("\n".join([f"[{heading}]", *keys, ""]))
-    env = (
-        without_keys(minio)
-        | another_identity
-        | {"AWS_PROFILE": profile, "AWS_SHARED_CREDENTIALS_FILE": str(file)}
-    )
-    refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
+    sent = []
+    with s3_front(minio, lambda exchange: (sent.append(exchange.headers), exchange.pass_on())) as front:
+        endpoints = {name: url for name, url in front.items() if "ENDPOINT" in name}
+        env = with_files(credentials, config) | endpoints | variables
+        refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
     assert "AWS_PROFILE" in refusal
+    assert not sent
 
 
 def test_with_no_source_only_a_public_bucket_is_read(nearjoin, minio, bucket, join):

@@ -1,0 +1,73 @@
+#include "store/s3_profile.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <aws/core/auth/AWSCredentialsProvider.h>
+
+#include <fstream>
+
+namespace nearjoin {
+namespace {
+
+// The profile that a heading names, given without its brackets. Empty for another kind of section.
+std::string_view ProfileOf(std::string_view heading, bool is_config) {
+  heading = absl::StripAsciiWhitespace(heading);
+  if (!is_config || heading == "default") return heading;
+  if (!absl::ConsumePrefix(&heading, "profile")) return "";
+  heading = absl::StripAsciiWhitespace(heading);
+  const bool is_quoted = heading.size() > 2 && (heading[0] == '"' || heading[0] == '\'');
+  return is_quoted ? heading.substr(1, heading.size() - 2) : heading;
+}
+
+}  // namespace
+
+S3Profile::S3Profile(const std::string& name)
+    : name_(name),
+      credentials_(Read(Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
+                        /*is_config=*/false)),
+      config_(Read(Aws::Auth::GetConfigProfileFilename(), /*is_config=*/true)) {}
+
+bool S3Profile::Has(const std::string& setting) const {
+  return credentials_.contains(setting) || config_.contains(setting);
+}
+
+Aws::Auth::AWSCredentials S3Profile::Keys() const {
+  Section section = credentials_.contains("aws_access_key_id") ? credentials_ : config_;
+  return {section["aws_access_key_id"], section["aws_secret_access_key"], section["aws_session_token"]};
+}
+
+const char* S3Profile::SettingBeforeKeys() const {
+  if (Has("role_arn")) return "role_arn";
+  return Has("credential_process") && !credentials_.contains("aws_access_key_id") ? "credential_process"
+                                                                                  : nullptr;
+}
+
+S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
+  Section own, inherited;
+  Section* section = nullptr;
+  size_t block_indent = std::string::npos;  // Deeper lines belong to a setting that had no value.
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    std::string_view words = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+    if (words.empty() || words[0] == '#' || words[0] == ';') continue;
+    const size_t indent = line.find_first_not_of(" \t");
+    if (absl::ConsumePrefix(&words, "[")) {
+      const std::string_view heading = words.substr(0, words.find(']'));
+      section = ProfileOf(heading, is_config) == name_ ? &own : heading == "DEFAULT" ? &inherited : nullptr;
+      is_found_ |= section == &own;
+      block_indent = std::string::npos;
+    } else if (const size_t sign = words.find_first_of("=:");
+               sign != std::string::npos && section != nullptr && indent <= block_indent) {
+      std::string_view value = absl::StripAsciiWhitespace(words.substr(sign + 1));
+      for (const char* comment : {" #", " ;", "\t#", "\t;"})  // The SDK allows these after a value.
+        value = absl::StripAsciiWhitespace(value.substr(0, value.find(comment)));
+      block_indent = value.empty() ? indent : std::string::npos;
+      if (!value.empty())
+        (*section)[absl::AsciiStrToLower(absl::StripAsciiWhitespace(words.substr(0, sign)))] = value;
+    }
+  }
+  if (!own.empty()) own.merge(inherited);
+  return own;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,35 @@
+// A profile of the AWS files as the AWS tools read it. They take names in any case, indented or before a
+// colon, and put up with lines that make the SDK drop a whole file.
+#pragma once
+
+#include <aws/core/auth/AWSCredentials.h>
+
+#include <map>
+#include <string>
+
+namespace nearjoin {
+
+class S3Profile {
+ public:
+  explicit S3Profile(const std::string& name);
+
+  bool Has(const std::string& setting) const;
+  // Those of the first file that has a key id. They may lack their secret.
+  Aws::Auth::AWSCredentials Keys() const;
+  // The name of a setting whose keys come before those, or null.
+  const char* SettingBeforeKeys() const;
+  // False if a profile was asked for that the files lack.
+  bool is_found() const { return is_found_; }
+
+ private:
+  using Section = std::map<std::string, std::string>;  // By names in lower case. No value is empty.
+
+  Section Read(const std::string& path, bool is_config);
+
+  const std::string name_;
+  bool is_found_ = name_ == "default";
+  const Section credentials_;
+  const Section config_;
+};
+
+}  // namespace nearjoin
