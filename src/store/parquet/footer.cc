@@ -71,6 +71,25 @@ uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk) {
   return dictionary > 0 ? std::min(dictionary, chunk.data_page_offset()) : chunk.data_page_offset();
 }
 
+uint64_t EndOfLastGroup(const parquet::FileMetaData& metadata) {
+  int64_t end = kParquetMagic.size();
+  if (metadata.num_row_groups() == 0) return end;
+  const auto group = metadata.RowGroup(metadata.num_row_groups() - 1);
+  // Unsigned, since damage may give any numbers.
+  const auto take = [&](uint64_t offset, uint64_t length) {
+    end = std::max(end, static_cast<int64_t>(offset + length));
+  };
+  for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
+    const auto chunk = group->ColumnChunk(leaf);
+    take(ChunkStart(*chunk), chunk->total_compressed_size());
+    take(chunk->bloom_filter_offset().value_or(0), chunk->bloom_filter_length().value_or(0));
+    for (const auto& index : {chunk->GetColumnIndexLocation(), chunk->GetOffsetIndexLocation()}) {
+      if (index) take(index->offset, index->length);
+    }
+  }
+  return end;
+}
+
 std::string FooterSeal(uint32_t length, uint32_t crc) {
   return std::string(kSealMagic) + Word(length) + Word(crc);
 }

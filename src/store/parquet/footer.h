@@ -32,6 +32,8 @@ std::string_view CheckedFooter(std::string_view end);
 
 // Where a chunk's pages begin in its file.
 uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk);
+// Where the last row group's pages, indexes and filters end, or else the magic that begins the file.
+uint64_t EndOfLastGroup(const parquet::FileMetaData& metadata);
 
 // Throws std::exception if it is damaged, or its schema is nested too deeply.
 std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> footer);

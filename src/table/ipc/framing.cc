@@ -84,7 +84,8 @@ bool HasPrefix(const arrow::Buffer& head, uint64_t offset) {
   return LoadUnaligned<uint32_t>(head.data() + offset) == kMarker;
 }
 
-// The messages from `offset` on, which must fill the bytes up to `end`.
+// The messages from `offset` on, which must fill the bytes up to `end`. Only the mark that ends a stream
+// tells it from one whose writer was killed, but in a file the footer does that.
 std::vector<Frame> Walk(const FileBytes& bytes, uint64_t offset, uint64_t end) {
   std::vector<Frame> frames;
   while (offset < end) {
@@ -94,13 +95,17 @@ std::vector<Frame> Walk(const FileBytes& bytes, uint64_t offset, uint64_t end) {
           bytes.Read(offset + kPrefixBytes, std::min(end - offset - kPrefixBytes, kUsualMetadataBytes));
       Expect(std::ranges::all_of(std::string_view(*rest), [](char byte) { return byte == 0; }),
              "more follows the end of its stream");
-      break;
+      return frames;
     }
     const MessageType type = frame->message->type();
     Expect(type == MessageType::RECORD_BATCH || type == MessageType::DICTIONARY_BATCH,
            "a message is neither a batch nor a dictionary");
     offset = frame->end();
     frames.push_back(std::move(*frame));
+  }
+  if (end == bytes.size()) {
+    throw Unusable("the Arrow stream has no end mark, so it may lack rows",
+                   "it was cut short or is still being written; write it again, and close its writer");
   }
   return frames;
 }

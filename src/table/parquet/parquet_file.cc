@@ -51,13 +51,33 @@ bool HasLostZone(const arrow::DataType& written, const arrow::DataType& read) {
   return ZonesIn(read) < ZonesIn(written);
 }
 
+// After an append, the footer is the last file's, but its offsets lead into the first. They then fall short
+// of the footer by the size of the earlier files, and by anything that they do not describe.
+void RequireOneFile(const FileBytes& bytes, const FooterWindows& footer) {
+  constexpr uint64_t kMostUndescribedBytes = 2 * kMiB;
+  const int groups = static_cast<int>(footer.group_starts().size()) - 1;
+  const uint64_t footer_bytes = FooterBytes(bytes);
+  const uint64_t described = EndOfLastGroup(*footer.Around(std::max(groups - 1, 0)).metadata);
+  // An earlier file has a footer too, so a much smaller gap is not worth a request.
+  if (described + footer_bytes + footer_bytes / 2 / std::max(groups, 1) > bytes.size()) return;
+  const uint64_t gap = bytes.size() - (footer_bytes - kFooterSealBytes) - described;
+  const uint64_t first = gap - std::min(gap, kMostUndescribedBytes);
+  const BufferPtr seam = bytes.Read(first, gap - first + kParquetMagic.size());
+  const std::string_view text(*seam);
+  if (text.ends_with(kParquetMagic) || text.find("PAR1PAR1") != std::string_view::npos) {
+    throw Unusable("a Parquet file was appended to it, and one footer cannot describe both",
+                   "write each batch to a file of its own, or all with one writer");
+  }
+}
+
 class ParquetFile : public FileReader {
  public:
-  ParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid)
+  ParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid, bool is_new)
       : bytes_(std::move(bytes)),
         file_(file),
         assume_even_(!skip_invalid && file.deletion_vector().empty()),
         footer_(BytesOfFooter(bytes_)) {
+    if (is_new) RequireOneFile(bytes_, footer_);
     Expect(parquet::arrow::SchemaManifest::Make(footer_.first().schema(), footer_.notes(), TypeProperties(),
                                                 &manifest_));
     arrow::FieldVector fields;
@@ -505,8 +525,9 @@ std::string WriterOf(const FileBytes& bytes) {
   return FooterWindows(BytesOfFooter(bytes)).first().created_by();
 }
 
-std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid) {
-  return std::make_unique<ParquetFile>(std::move(bytes), file, skip_invalid);
+std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid,
+                                            bool is_new) {
+  return std::make_unique<ParquetFile>(std::move(bytes), file, skip_invalid, is_new);
 }
 
 }  // namespace nearjoin::table

@@ -15,6 +15,8 @@ std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes);
 // The footer's `created_by`.
 std::string WriterOf(const FileBytes& bytes);
 
-std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid);
+// One that `is_new` to the job is also checked for being just one file.
+std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid,
+                                            bool is_new);
 
 }  // namespace nearjoin::table

@@ -72,7 +72,7 @@ FileBytes BytesOf(Store& store, const DataFile& file) {
   return bytes;
 }
 
-std::unique_ptr<FileReader> Open(FileBytes bytes, const DataFile& file, bool skip_invalid) {
+std::unique_ptr<FileReader> Open(FileBytes bytes, const DataFile& file, bool skip_invalid, bool is_new) {
   switch (file.format()) {
     case DataFile::IPC:
       return WithRangeIndex(OpenIpcFile(std::move(bytes), file));
@@ -81,7 +81,7 @@ std::unique_ptr<FileReader> Open(FileBytes bytes, const DataFile& file, bool ski
     case DataFile::FVECS:
       return OpenFvecsFile(std::move(bytes));
     default:
-      return WithRangeIndex(OpenParquetFile(std::move(bytes), file, skip_invalid));
+      return WithRangeIndex(OpenParquetFile(std::move(bytes), file, skip_invalid, is_new));
   }
 }
 
@@ -101,11 +101,11 @@ std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip
   if (file.format() == DataFile::PARQUET && FooterBytes(bytes) > kUsualFooterBytes) {
     file.set_footer_bytes(FooterBytes(bytes));
   }
-  return Open(std::move(bytes), file, skip_invalid);
+  return Open(std::move(bytes), file, skip_invalid, /*is_new=*/true);
 }
 
 std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid) {
-  return Open(BytesOf(store, file), file, skip_invalid);
+  return Open(BytesOf(store, file), file, skip_invalid, /*is_new=*/false);
 }
 
 }  // namespace nearjoin::table
