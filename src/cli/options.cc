@@ -11,6 +11,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "store/hidden_names.h"
 #include "store/url.h"
 #include "table/listing/wildcards.h"
 
@@ -49,6 +50,23 @@ CLI::Validator Quantity(uint64_t (*parse)(std::string_view)) {
           ""};
 }
 
+// A job's records have no final slash, so this spells out what one asks of a glob. Returns any problem.
+std::string KeepToFolders(std::string& url) {
+  const auto root = table::GlobRoot(url);
+  if (!root || IsFolder(url) || url.ends_with(kStreamLog)) return {};
+  if (url.find_first_of("*?", root->size()) != std::string::npos) {
+    url += "/*";
+    return {};
+  }
+  // Brackets do not match themselves, so no one spelling serves a folder of that name too.
+  if (url.find(']', root->size()) == std::string::npos || (IsS3(url) && !OpenStore()->ListNames(url).empty()))
+    return {};
+  return std::format(
+      "'{0}/' is no folder here; write '{0}/*' for the folders that match, or '{0}' for a folder of that "
+      "very name",
+      url);
+}
+
 }  // namespace
 
 void AddOutputOptions(CLI::App& command, Console& console) {
@@ -85,11 +103,9 @@ CLI::Validator InputUrl() {
               if (is_step && table::GlobRoot(NormalizeUrl(path.substr(0, up)) + "/"))
                 return std::format("'{}' has .. after a wildcard", path);
             }
-            const bool wants_folders = path.ends_with('/');
-            std::string problem = RecordedUrl()(path);
-            const bool ends_in_pattern = path.find_first_of("*?", path.rfind('/')) != std::string::npos;
-            if (wants_folders && ends_in_pattern && !IsFolder(path)) path += "/*";
-            return problem;
+            const bool wants_folders = path.ends_with('/') || path.ends_with("/.");
+            const std::string problem = RecordedUrl()(path);
+            return problem.empty() && wants_folders ? KeepToFolders(path) : problem;
           },
           ""};
 }

@@ -77,8 +77,24 @@ def test_a_wildcard_stands_for_a_letter(write, join, pattern, names):
 
 def test_a_final_slash_asks_for_folders(write, join):
     write("t/file", "t/a/x", "t/b/c/x")
-    assert join("t/*/") == {"t/a/x", "t/b/c/x"}
+    assert join("t/*/") == join("t/*/.") == join("t/*/./") == {"t/a/x", "t/b/c/x"}
     assert join("t/*") == join("t/**/") == join("t/") == {"t/file", "t/a/x", "t/b/c/x"}
+
+
+def test_it_does_so_after_a_plain_name_too(write, join):
+    write("t/a/data", "t/b/data/x")
+    assert join("t/*/data/") == {"t/b/data/x"}
+
+
+@pytest.mark.parametrize("end", ["/", "/."])
+def test_after_brackets_it_needs_a_folder_of_that_name(write, join, tmp_path, end):
+    write("t/a", "t/b/x")
+    refusal = join(f"t/[ab]{end}", code=USAGE)
+    assert f"'{tmp_path}/t/[ab]/*'" in refusal
+    assert f"'{tmp_path}/t/[ab]'" in refusal
+    assert join("t/[ab]/*") == {"t/b/x"}
+    write("t/[ab]/y")
+    assert join(f"t/[ab]{end}") == {"t/[ab]/y"}
 
 
 @pytest.mark.parametrize("base", ["t/*/", "t/*/*", "t/*/*/*", "t/**/*.pq"])
@@ -119,6 +135,9 @@ def test_a_prefix_that_matches_itself_and_another_is_refused(join, tmp_path):
         assert "both a folder and a pattern" in join(f"{bucket}/size=?/", code=INPUT, env=minio.env)
         assert join(f"{bucket}/size=?", env=minio.env) == {"size=?"}
         assert join(f"{bucket}/size=*/", env=minio.env) == {"size=?", "size=M"}
+        assert "is no folder" in join(f"{bucket}/size=[LM]/", code=USAGE, env=minio.env)
+        put("size=[LM]")
+        assert join(f"{bucket}/size=[LM]/", env=minio.env) == {"size=[LM]"}
 
 
 def test_a_step_back_from_a_wildcard_is_refused(write, join, monkeypatch):
