@@ -33,7 +33,7 @@ class _BaseOptions(ClientOptions, total=False):
 
     id_column: str | None
     vector_column: str | None
-    vector_type: Literal["bfloat16", "float16", "float32", "int8", "bits"] | None
+    vector_type: Literal["bfloat16", "float16", "float32", "int8", "int16", "bits"] | None
     use_dims: int | None
     row_ids: bool | None
     invalid: Literal["fail", "skip"] | None

@@ -127,14 +127,13 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
   inputs.Option<std::string>("--vector-column", "COLUMN",
                              "The column of vectors (default: vector, or the only one)",
                              each([](TableSpec& table, const auto& name) { table.set_vector_column(name); }));
-  static const std::map<std::string, TableSpec::VectorType> kVectorTypes = {{"bfloat16", TableSpec::BFLOAT16},
-                                                                            {"float16", TableSpec::FLOAT16},
-                                                                            {"float32", TableSpec::FLOAT32},
-                                                                            {"int8", TableSpec::INT8},
-                                                                            {"bits", TableSpec::BITS}};
+  static const std::map<std::string, TableSpec::VectorType> kVectorTypes = {
+      {"bfloat16", TableSpec::BFLOAT16}, {"float16", TableSpec::FLOAT16}, {"float32", TableSpec::FLOAT32},
+      {"int8", TableSpec::INT8},         {"int16", TableSpec::INT16},     {"bits", TableSpec::BITS}};
   inputs
       .Option<std::string>(
-          "--vector-type", "TYPE", "What binary vectors hold: bfloat16, float16, float32, int8 or bits",
+          "--vector-type", "TYPE",
+          "What packed vectors hold: bfloat16, float16, float32, int8, int16 or bits",
           each([](TableSpec& table, const auto& name) { table.set_vector_type(kVectorTypes.at(name)); }))
       ->check(CLI::IsMember(kVectorTypes).description(""));
   inputs

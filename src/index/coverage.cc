@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "table/file/vector_type.h"
 #include "table/listing/listing.h"
 #include "table/reading/table_file.h"
 #include "table/snapshot.h"
@@ -77,7 +78,8 @@ bool KeepSameRows(const Snapshot& a, const Snapshot& b) {
 
 bool HaveAlikeVectors(const Snapshot& a, const Snapshot& b) {
   return a.vector_column() == b.vector_column() && a.dims() == b.dims() && a.is_double() == b.is_double() &&
-         a.spec().vector_type() == b.spec().vector_type() && a.spec().use_dims() == b.spec().use_dims();
+         table::ReadAlike(a.spec().vector_type(), b.spec().vector_type()) &&
+         a.spec().use_dims() == b.spec().use_dims();
 }
 
 }  // namespace nearjoin

@@ -54,7 +54,8 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
     add("--id-column", table.id_column());
   }
   add("--vector-column", table.vector_column());
-  add("--vector-type", table::NameOf(table.vector_type()));
+  add("--vector-type",
+      table::NameOf(base.vector_type() == TableSpec::AS_DECLARED ? table.vector_type() : base.vector_type()));
   if (table.use_dims() > 0) add("--use-dims", std::to_string(table.use_dims()));
   std::vector<std::string> columns(table.columns().begin(), table.columns().end());
   for (const auto& field : WantedAttributes(plan)) {
@@ -100,7 +101,7 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
   }
   if (base.vector_column() != indexed.vector_column())
     return std::format("is of the vectors in '{}', not '{}'", indexed.vector_column(), base.vector_column());
-  if (const auto type = indexed.spec().vector_type(); type != base.spec().vector_type())
+  if (const auto type = indexed.spec().vector_type(); !table::ReadAlike(type, base.spec().vector_type()))
     return type == TableSpec::AS_DECLARED ? "was built with no --vector-type"
                                           : "was built with --vector-type " + table::NameOf(type);
   if (const uint32_t dims = indexed.spec().use_dims(); dims != base.spec().use_dims())

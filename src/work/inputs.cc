@@ -15,6 +15,7 @@
 #include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
+#include "table/file/vector_type.h"
 #include "table/opening/filter_sample.h"
 #include "table/opening/joined_tables.h"
 #include "table/opening/table_columns.h"
@@ -73,8 +74,13 @@ void OpenEach(Plan& plan, const Inputs& inputs, Pool& store_pool,
     const Input& input = inputs.tables[number];
     NamingSide(input, [&] { snapshots[number] = input.recalled ? *input.recalled : open(input); });
   });
-  for (size_t number = 0; number < snapshots.size(); ++number)
-    SnapshotOf(plan, inputs.tables[number]) = std::move(snapshots[number]);
+  for (size_t number = 0; number < snapshots.size(); ++number) {
+    Snapshot& pinned = SnapshotOf(plan, inputs.tables[number]);
+    // A job that was accepted with them goes on.
+    if (snapshots[number].reads_16_bit_integers() && !pinned.reads_16_bit_integers())
+      table::RefuseUntyped16Bits(snapshots[number].spec().url());
+    pinned = std::move(snapshots[number]);
+  }
   if (plan.spec().kind() == JobSpec::INDEX) return;
   SettleKeyColumns(plan.spec(), *plan.mutable_queries(), *plan.mutable_base());
   RequireJoinable(plan);

@@ -37,9 +37,11 @@ def test_float_queries_meet_a_base_of_bfloat16():
     assert_nearest(nearjoin.join(QUERIES, HALVES, vector_type="bfloat16"), base=ROUNDED)
 
 
-def test_16_bit_integers_that_are_read_as_numbers_are_logged(caplog):
-    assert_nearest(nearjoin.join(QUERIES, HALVES), base=HALVES)
-    assert 'vector_type="bfloat16"' in caplog.text
+@pytest.mark.parametrize("base", [HALVES, HALVES.view(np.int16)])
+def test_16_bit_integers_are_numbers_only_if_the_caller_says_so(base):
+    with pytest.raises(nearjoin.InputError, match=r"vector_type.*bfloat16.*vector_type.*int16"):
+        nearjoin.join(QUERIES, base)
+    assert_nearest(nearjoin.join(QUERIES, base, vector_type="int16"), base=base)
 
 
 def test_a_refusal_names_the_keyword():

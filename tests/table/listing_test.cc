@@ -153,15 +153,41 @@ class RunningStream : public MemoryStore {
   int batches_ = 0;
 };
 
-TEST(Streams, AreListedInWholeBatchesWhileTheyRun) {
-  RunningStream store;
+std::vector<std::string> FilesAt(Store& store, const std::string& url) {
   TableSpec spec;
-  spec.set_url("/t/_spark_metadata");
+  spec.set_url(url);
   Pool pool;
   std::vector<std::string> urls;
   for (const table::ListedFile& file : table::ListTable(store, spec, pool).files)
     urls.push_back(file.object.url);
-  EXPECT_THAT(urls, testing::ElementsAre(RunningStream::FileOf(0, 0), RunningStream::FileOf(0, 1)));
+  return urls;
+}
+
+TEST(Streams, AreListedInWholeBatchesWhileTheyRun) {
+  RunningStream store;
+  EXPECT_THAT(FilesAt(store, "/t/_spark_metadata"),
+              testing::ElementsAre(RunningStream::FileOf(0, 0), RunningStream::FileOf(0, 1)));
+}
+
+// A stream writes the second file of its batch, and commits, right after the first listing of its partition.
+class LateBatch : public MemoryStore {
+ public:
+  std::vector<ObjectInfo> List(const std::string& folder) override {
+    if (folder != "/t/day=1") return MemoryStore::List(folder);
+    Put(FileOf(0), "rows");
+    std::vector<ObjectInfo> objects = MemoryStore::List(folder);
+    Put(FileOf(1), "rows");
+    Put("/t/_spark_metadata/0",
+        std::format("v1\n{{\"path\": \"{}\"}}\n{{\"path\": \"{}\"}}", FileOf(0), FileOf(1)));
+    return objects;
+  }
+
+  static std::string FileOf(int part) { return "/t/day=1" + RunningStream::FileOf(0, part).substr(2); }
+};
+
+TEST(Streams, APartitionHasWholeBatches) {
+  LateBatch store;
+  EXPECT_THAT(FilesAt(store, "/t/day=1"), testing::ElementsAre(LateBatch::FileOf(0), LateBatch::FileOf(1)));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ using arrow::Type;
 
 constexpr size_t kMostNameBytes = 256;  // std::regex recurses on long text.
 constexpr const char* kNameTheType =
-    "pass --vector-type with one of bfloat16, float16, float32, int8 or bits";
+    "pass --vector-type with one of bfloat16, float16, float32, int8, int16 or bits";
 
 template <typename Predicate>
 arrow::FieldVector Select(const arrow::Schema& schema, const Predicate& wanted) {
@@ -90,7 +90,8 @@ arrow::FieldVector VectorColumns(const arrow::Schema& schema, const TableSpec& s
       return spec.vector_type() != TableSpec::AS_DECLARED && !IsIdColumn(column, spec) ? 3 : 0;
     const auto type = VectorTypeOf(column);
     if (!type) return 0;
-    const int narrow = spec.vector_type() == TableSpec::BFLOAT16 ? 16 : 8;
+    const int narrow =
+        spec.vector_type() == TableSpec::BFLOAT16 || spec.vector_type() == TableSpec::INT16 ? 16 : 8;
     const bool is_integers = arrow::is_integer(type->element);
     if (is_integers && arrow::bit_width(type->element) > narrow) return 1;
     return type->is_nested || (is_integers && IsNamedAsSomethingElse(column)) ? 2 : 3;

@@ -189,6 +189,7 @@ uint64_t VectorSink::binary_bytes() const {
 
 void VectorSink::WriteBinary(uint64_t row, std::optional<std::string_view> bytes) {
   if (!bytes) return Reject(row, kNullVector);
+  RequireBareValues(*bytes);
   const uint64_t used = binary_bytes();
   if (bytes->empty() || (takes_prefix_ ? bytes->size() < used : bytes->size() != used))
     return Reject(row, WrongLength(bytes->size(), "bytes", used, takes_prefix_));

@@ -3,7 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <arrow/type_traits.h>
 
+#include <format>
+
 #include "base/error.h"
+#include "table/file/file_errors.h"
 #include "table/file/types.h"
 
 namespace nearjoin::table {
@@ -26,22 +29,58 @@ Type::type PackedElement(TableSpec::VectorType type) {
     case TableSpec::FLOAT16: return Type::HALF_FLOAT;
     case TableSpec::FLOAT32: return Type::FLOAT;
     case TableSpec::INT8: return Type::INT8;
+    case TableSpec::INT16: return Type::INT16;
     default: return Type::UINT8;
       // clang-format on
   }
 }
 
+bool ReadAlike(TableSpec::VectorType a, TableSpec::VectorType b) {
+  const auto keeps_numbers = [](auto type) {
+    return type == TableSpec::AS_DECLARED || type == TableSpec::INT16;
+  };
+  return a == b || (keeps_numbers(a) && keeps_numbers(b));
+}
+
 bool ReadsListsOf(TableSpec::VectorType type, Type::type element) {
   if (element == Type::FIXED_SIZE_BINARY) return type == TableSpec::BFLOAT16;
   if (type == TableSpec::BITS) return arrow::bit_width(element) == 8;
-  return type == TableSpec::AS_DECLARED || arrow::is_floating(element) || element == PackedElement(type) ||
-         (type == TableSpec::BFLOAT16 && element == Type::INT16);
+  return ReadAlike(type, TableSpec::AS_DECLARED) || arrow::is_floating(element) ||
+         element == PackedElement(type) || (type == TableSpec::BFLOAT16 && element == Type::INT16);
 }
 
 void RefuseMixedBits(const std::string& holders) {
   throw Error(
       ErrorKind::kInput, holders + " have their bits partly in signed bytes, and partly in unsigned ones",
       "turn the signed ones into uint8: add 128 if their encoder subtracted it, and else keep their bits");
+}
+
+bool AreUntyped16Bits(Type::type element, TableSpec::VectorType type) {
+  return type == TableSpec::AS_DECLARED && (element == Type::INT16 || element == Type::UINT16);
+}
+
+void RefuseUntyped16Bits(const std::string& url) {
+  throw Error(
+      ErrorKind::kInput,
+      std::format("the vectors of {} are 16-bit integers, which may be numbers or the bits of bfloat16", url),
+      "pass --vector-type bfloat16, or --vector-type int16 for numbers");
+}
+
+void RequireBareValues(std::string_view cell) {
+  struct Wrapping {
+    std::string_view start;
+    std::string_view word;
+    const char* name;
+  };
+  static constexpr Wrapping kWrappings[] = {{"\x93NUMPY", "descr", "a .npy file"},
+                                            {"\x80", "numpy.", "a pickled NumPy array"},
+                                            {"PK\3\4", "data.pkl", "a PyTorch file"}};
+  constexpr size_t kHeadBytes = 64;
+  for (const auto& [start, word, name] : kWrappings) {
+    if (!cell.starts_with(start) || cell.substr(0, kHeadBytes).find(word) == std::string_view::npos) continue;
+    throw Unusable(std::format("a vector is stored as {}, whose header is no part of it", name),
+                   "store each vector as a list, or as the bare values that NumPy's tobytes() gives");
+  }
 }
 
 uint64_t DimsOf(uint64_t length, const arrow::Field& column, TableSpec::VectorType type) {

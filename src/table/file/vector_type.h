@@ -4,6 +4,7 @@
 #include <arrow/type.h>
 
 #include <string>
+#include <string_view>
 
 #include "table/snapshot.pb.h"
 
@@ -18,6 +19,9 @@ bool IsBinary(const arrow::Field& column);
 // What a binary value is a list of.
 arrow::Type::type PackedElement(TableSpec::VectorType type);
 
+// Whether a column that both types can read gives the same values with either.
+bool ReadAlike(TableSpec::VectorType a, TableSpec::VectorType b);
+
 // Whether a list of these may be read. Floats say what they are, so one table may have them and the other
 // bytes.
 bool ReadsListsOf(TableSpec::VectorType type, arrow::Type::type element);
@@ -28,5 +32,12 @@ uint64_t DimsOf(uint64_t length, const arrow::Field& column, TableSpec::VectorTy
 
 // Some encoders subtract 128 to get a signed byte, which flips its highest bit, and others do not.
 [[noreturn]] void RefuseMixedBits(const std::string& holders);
+
+// NumPy and Parquet have no bfloat16, so writers store its bits as such integers.
+bool AreUntyped16Bits(arrow::Type::type element, TableSpec::VectorType type);
+[[noreturn]] void RefuseUntyped16Bits(const std::string& url);
+
+// Throws Unusable if a binary value is a whole file of some library, and not just a vector's values.
+void RequireBareValues(std::string_view cell);
 
 }  // namespace nearjoin::table

@@ -17,7 +17,7 @@
 #include "store/hidden_names.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
-#include "table/listing/managed_tables.h"
+#include "table/listing/managed_folders.h"
 #include "table/listing/partitions.h"
 #include "table/listing/paths.h"
 #include "table/listing/saved_datasets.h"
@@ -52,9 +52,9 @@ bool Matches(std::span<const std::string_view> pattern, std::span<const std::str
   return true;
 }
 
-std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const std::string& glob, Pool& pool) {
-  const Segments pattern = SegmentsBelow(root, glob);
-  std::vector<std::string> names = store.ListNames(root);
+// `names` are those in the root.
+std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, std::vector<std::string> names,
+                                 const Segments& pattern, Pool& pool) {
   std::erase_if(names, [&](const std::string& name) {
     return !name.empty() && (IsHiddenFolder(name) || !Matches(std::span(pattern).first(1), Segments{name}));
   });
@@ -88,16 +88,16 @@ bool MarksFolder(const ObjectInfo& object, const std::vector<ObjectInfo>& all) {
 // Nothing if the URL is a folder's.
 std::optional<ObjectInfo> FileAt(Store& store, const std::string& url) {
   auto file = store.Stat(url);
-  if (!file || !IsS3(url) || NamesIfAllowed(store, url, /*witness=*/url).empty()) return file;
+  if (!file || !IsS3(url)) return file;
+  if (const auto names = NamesUnlessDenied(store, url, /*witness=*/url); !names || names->empty())
+    return file;
   if (file->size == 0) return std::nullopt;
   throw Error(ErrorKind::kInput, std::format("{} is both a file and a folder", url),
               "add /* to the path for the folder's files, or rename one of the two");
 }
 
 // What one path of a table names.
-struct Found {
-  std::string root;  // The folder that holds all its files.
-  std::vector<ObjectInfo> files;
+struct Found : Intake {
   std::optional<delta::Table> delta_table;
   bool has_stream = false;
 };
@@ -115,22 +115,29 @@ void DropLaterLinks(Found& found, const std::set<std::string>& earlier) {
 Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<std::string>& earlier,
                          Pool& pool, ListingRoom& room) {
   const std::string url = WithoutStreamLog(named);
-  Found found{.root = url};
+  Found found{{.kind = Intake::kFolder, .root = url, .follows_stream_logs = url != named}};
   Segments pattern;
+  std::vector<std::string> names_in_root;
+  const auto list_glob = [&] {
+    names_in_root = store.ListNames(found.root);
+    return ListGlob(store, found.root, names_in_root, pattern, pool);
+  };
   std::vector<ObjectInfo> objects = store.List(url);
   const auto glob_root = GlobRoot(url);
   if (objects.empty()) RequireOneMeaning(store, glob_root.value_or(url));
   if (glob_root && objects.empty()) {
     found.root = *glob_root;
+    found.kind = Intake::kGlob;
     pattern = SegmentsBelow(found.root, url);
-    objects = ListGlob(store, found.root, url, pool);
+    objects = list_glob();
   }
-  found.has_stream = ListFilesAfterLogs(
-      objects, [&] { return pattern.empty() ? store.List(url) : ListGlob(store, found.root, url, pool); });
+  found.has_stream =
+      ListFilesAfterLogs(objects, [&] { return pattern.empty() ? store.List(url) : list_glob(); });
   if (url != named && !found.has_stream)
     throw Error(ErrorKind::kInput, std::format("found no committed batch at {}", named), "check the path");
   bool is_finished = false;
   for (const ObjectInfo& object : objects) {
+    found.NoteIfMark(object.url, room);
     const Segments path = SegmentsBelow(found.root, object.url);
     if (const auto hidden = std::ranges::find_if(path, IsHiddenFolder); hidden != path.end()) {
       is_finished |= *hidden == "_SUCCESS" && pattern.empty();
@@ -140,14 +147,17 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
     }
   }
   RequireOneMeaning(url, found.files);
-  RequireNoManagedFiles(url, objects, found.files);
   DropFilesBesideSavedDatasets(store, found.files, pool);
-  if (pattern.empty() && !is_finished) RequireFirstBatch(store, url, objects, found.files);
+  // No listing of objects shows a stream's log while that is empty.
+  if (pattern.empty() && !is_finished && !found.files.empty() && IsNamedBySpark(found.files[0].url))
+    names_in_root = store.ListNames(url);
+  for (const std::string& name : names_in_root)
+    found.NoteIfMark(std::format("{}/{}", found.root, name), room);
   if (!earlier.empty()) {
     DropLaterLinks(found, earlier);
     DropLaterBatches(store, objects, found.files, earlier);
   }
-  DropUncommittedFiles(store, objects, found.files, /*asked=*/url != named, pool);
+  if (found.follows_stream_logs) DropUncommittedFiles(store, objects, found.files, pool);
   if (found.files.empty() && !is_finished) {
     throw Error(
         ErrorKind::kInput, std::format("found no data files at {}", url),
@@ -160,9 +170,9 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
            const std::set<std::string>& earlier, Pool& pool, ListingRoom& room) {
   const auto file = FileAt(store, url);
   if (!file) {
-    if (auto table = delta::ReadTable(store, url, version, &room)) return {.delta_table = std::move(table)};
+    if (auto table = delta::ReadTable(store, url, version, &room)) return {{}, std::move(table)};
   }
-  return file ? Found{.root = FolderOf(url), .files = {*file}}
+  return file ? Found{{.kind = Intake::kFile, .root = FolderOf(url), .files = {*file}}}
               : FindInFolderOrGlob(store, url, earlier, pool, room);
 }
 
@@ -173,12 +183,10 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
               first == second ? "name each file once" : "name each file once, with a glob or several paths");
 }
 
-Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const std::vector<Found>& found,
-                       Pool& pool, ListingRoom& room) {
+Listing ListPlainFiles(const std::vector<std::string>& urls, const std::vector<Found>& found,
+                       ManagedFolders& managed, Pool& pool, ListingRoom& room) {
   Listing listing;
   std::string common_root = found[0].root;
-  std::set<std::string> checked;
-  std::set<std::string> checked_for_denials;
   std::map<std::string, std::string_view> taken;  // The name under which each real file came.
   for (size_t i = 0; i < urls.size(); ++i) {
     if (found[i].delta_table) {
@@ -186,41 +194,32 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
                   std::format("{} is a Delta table, which cannot be one of several paths", urls[i]),
                   "name it alone, or append the other rows to it");
     }
-    // A file with a hidden name is no table's data, wherever it lies.
-    const bool is_hidden_file = found[i].root != urls[i] && IsHidden(NameOf(urls[i]));
-    std::vector<std::string> folders;
-    const auto check = [&](const std::string& folder) {
-      if (checked.insert(folder).second) folders.push_back(folder);
-    };
-    const std::string real_root = FollowLinks(found[i].root);
-    if (!is_hidden_file) {
-      check(found[i].root);
-      check(real_root);
-      if (real_root != found[i].root) std::ranges::for_each(PathsAlongLinks(found[i].root), check);
-    }
     const std::vector<ObjectInfo>& files = found[i].files;
+    const std::string real_root = FollowLinks(found[i].root);
     std::vector<std::string> real(files.size());
     std::mutex mutex;
-    std::set<std::string> linked_folders;  // A chain of links may lead into a table, and out again.
+    std::vector<std::string> aliases;  // A chain of links may lead into a table, and out again.
     pool.ParallelFor(files.size(), [&](size_t file) {
       const std::string& url = files[file].url;
       real[file] = FollowLinks(url);
       room.Add(real[file]);
-      if (real[file].empty() || real[file] == real_root + url.substr(found[i].root.size())) return;
-      std::vector<std::string> paths = PathsAlongLinks(url);
+      if (real[file].empty() || real[file] == url) return;
+      const bool only_root_is_linked = real[file] == real_root + url.substr(found[i].root.size());
+      std::vector<std::string> paths =
+          only_root_is_linked ? std::vector<std::string>() : PathsAlongLinks(url);
       paths.push_back(real[file]);
+      for (const std::string& path : paths) room.Add(path);
       const std::scoped_lock lock(mutex);
-      for (const std::string& path : paths) {
-        if (!IsHidden(NameOf(path))) linked_folders.insert(FolderOf(path));
-      }
+      std::ranges::move(paths, std::back_inserter(aliases));
     });
-    std::ranges::for_each(linked_folders, check);
-    for (const ObjectInfo& file : files) {
-      // A listing does not show a log behind a link that it cannot follow.
-      if (!IsS3(urls[i]) && !is_hidden_file) check(FolderOf(file.url));
+    // The root counts too, unless it is only where a file with a hidden name lies.
+    if (found[i].kind != Intake::kFile || !IsHidden(NameOf(urls[i]))) {
+      aliases.insert(aliases.end(), {found[i].root + "/", real_root + "/"});
+      if (real_root != found[i].root) {
+        for (const std::string& folder : PathsAlongLinks(found[i].root)) aliases.push_back(folder + "/");
+      }
     }
-    RequireOutsideManagedTables(store, urls[i], folders, files.empty() ? urls[i] : files[0].url, pool);
-    RequireNoDeniedLog(store, urls[i], found[i].root, files, checked_for_denials);
+    managed.RequirePlain(urls[i], found[i], aliases);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }
@@ -237,10 +236,8 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
   return listing;
 }
 
-}  // namespace
-
-Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier) {
-  if (spec.has_scan()) return ListScan(store, spec, pool);
+Listing ListPaths(Store& store, const TableSpec& spec, const std::set<std::string>& earlier,
+                  ManagedFolders& managed, Pool& pool) {
   const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
   std::vector<Found> found(urls.size());
@@ -248,7 +245,7 @@ Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::se
   pool.ParallelFor(urls.size(),
                    [&](size_t i) { found[i] = Find(store, urls[i], version, earlier, pool, room); });
   if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
-  Listing listing = ListPlainFiles(store, urls, found, pool, room);
+  Listing listing = ListPlainFiles(urls, found, managed, pool, room);
   listing.has_stream = std::ranges::any_of(found, &Found::has_stream);
   if (version) {
     throw Error(ErrorKind::kUsage,
@@ -256,6 +253,16 @@ Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::se
                 "leave the version out");
   }
   return listing;
+}
+
+}  // namespace
+
+Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier) {
+  if (spec.has_scan()) return ListScan(store, spec, pool);
+  ManagedFolders managed(store, pool);
+  if (Listing listing = ListPaths(store, spec, earlier, managed, pool); !managed.has_found_log_late())
+    return listing;
+  return ListPaths(store, spec, earlier, managed, pool);
 }
 
 std::vector<std::string> TwinColumns(const arrow::Schema& schema) {

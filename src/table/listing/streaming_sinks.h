@@ -12,6 +12,18 @@
 
 namespace nearjoin::table {
 
+// Other writers call their files part-0 too, but without the padding or the UUID.
+inline constexpr const char* kSparkFiles =
+    R"(part-[0-9][0-9][0-9][0-9][0-9]*-????????-????-????-????-????????????[-.]*)";
+bool IsNamedBySpark(const std::string& url);
+
+// Spark gives each file a name of its own, and that stays true if the folder is moved.
+using FileNames = std::set<std::string, std::less<>>;
+using IsCommitted = std::function<bool(std::string_view name)>;
+
+// `log` has the URLs of its files. If it lacks an entry, no file counts.
+IsCommitted ReadStreamLog(Store& store, std::span<const std::string> log, Pool& pool);
+
 // A table's path that ends in such a log asks for just the committed files. This gives the path without that
 // end, and any other as it is.
 std::string WithoutStreamLog(const std::string& url);
@@ -21,19 +33,14 @@ std::string WithoutStreamLog(const std::string& url);
 // Returns whether it has.
 bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::vector<ObjectInfo>()>& list);
 
-// Finds the `files` that lie in a sink whose log is among `seen`, and that the log does not name. Drops them
-// if the user `asked` for that and the log is whole, with all its files. Otherwise it throws kInput.
+// Drops the `files` that lie in a sink whose log is among `seen`, and that the log does not name. Throws
+// kInput instead unless the log is whole, with all its files.
 void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
-                          bool asked, Pool& pool);
+                          Pool& pool);
 
 // Of the `files` in such a sink, keeps only those of the first batches that name all its `earlier` ones, if
 // there are such batches.
 void DropLaterBatches(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
                       const std::set<std::string>& earlier);
-
-// Throws kInput if `folder` is a sink that has files, but no entry in its log yet. No listing of objects
-// shows that log.
-void RequireFirstBatch(Store& store, const std::string& folder, std::span<const ObjectInfo> seen,
-                       std::span<const ObjectInfo> files);
 
 }  // namespace nearjoin::table

@@ -15,6 +15,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/vector_type.h"
 #include "table/listing/file_order.h"
+#include "table/listing/managed_folders.h"
 #include "table/listing/partition_filter.h"
 #include "table/listing/stored_listing.h"
 #include "table/listing/table_format.h"
@@ -311,6 +312,7 @@ class SnapshotOpener {
     DataFile& file = *facts.mutable_file();
     const Reading reading(ReadingRoom::ForPlanning(), file.url());
     const TableFile opened = TableFile::Identify(store_, snapshot_, file);
+    if (!IsDeclared()) RequireUnmarkedFooter(file, *opened.reader().schema());
     file.set_rows(opened.reader().rows() - opened.deleted().size());
     RequireFilteredFoldersFit(listing_.files[index], opened);
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
@@ -401,6 +403,7 @@ class SnapshotOpener {
       const arrow::Type::type element = VectorElement(*reader.field(request.vector_column));
       facts.set_is_double(NeedsDouble(element));
       if (spec_.vector_type() == TableSpec::BITS) facts.set_bits_are_signed(element == arrow::Type::INT8);
+      facts.set_reads_16_bit_integers(AreUntyped16Bits(element, spec_.vector_type()));
     }
     if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(*reader.schema(), spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
@@ -577,9 +580,10 @@ class SnapshotOpener {
     }
     snapshot_.set_dims(dims);
     SettleSignOfBits();
-    if (columns_.vector.empty() || spec_.vector_type() != TableSpec::AS_DECLARED) return;
-    const arrow::Type::type element = VectorElement(*columns_.Declared(columns_.vector));
-    snapshot_.set_reads_16_bit_integers(element == arrow::Type::INT16 || element == arrow::Type::UINT16);
+    if (columns_.vector.empty()) return;
+    snapshot_.set_reads_16_bit_integers(
+        AreUntyped16Bits(VectorElement(*columns_.Declared(columns_.vector)), spec_.vector_type()) ||
+        std::ranges::any_of(facts_, &FileFacts::reads_16_bit_integers));
   }
 
   Store& store_;

@@ -121,6 +121,9 @@ def write_sink(folder, entries, files):
 )
 def test_a_streams_files_count_once_its_log_names_them(join, tmp_path, entries):
     write_sink(tmp_path / "base/sink", entries, range(5))
+    for base in ("base/sink/*", "base/sink/p=a b", "base/sink/*/*.parquet", f"base/sink/p=a b/{part(2)}"):
+        assert f"does not name {tmp_path}/base/sink/p=a b/{part(2)}" in join(base=tmp_path / base, code=INPUT)
+    assert join(base=tmp_path / "base/sink/*/part-0000[013]*")["base_id"].to_pylist() == [0, 1, 3]
     for base in ("base", "base/sink", "base/*"):
         assert f"does not name {tmp_path}/base/sink/p=a b/{part(2)}" in join(base=tmp_path / base, code=INPUT)
         assert join(base=tmp_path / base / "_spark_metadata")["base_id"].to_pylist() == [0, 1, 3]
@@ -145,7 +148,10 @@ def test_a_streams_folder_that_others_changed_is_refused(join, tmp_path, entries
     write_sink(tmp_path / "base", entries, range(3))
     (tmp_path / "base/p=a b" / part(2)).rename(tmp_path / "base/p=a b" / name)
     assert "the log of the Spark stream" in join(code=INPUT)
-    assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1, 2]
+    if name == part(2):
+        assert "the log of the Spark stream" in join(base=tmp_path / "base/*", code=INPUT)
+    else:  # The stream cannot have written it.
+        assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1, 2]
 
 
 @pytest.mark.parametrize("entries", [{"0": [0], "2": [1]}, {"0": [0, 5]}, {}])
@@ -161,7 +167,7 @@ def test_a_batch_jobs_files_in_a_streams_folder_are_not_left_out(join, tmp_path,
     if leaves_a_mark:
         (tmp_path / "base/_SUCCESS").touch()
     assert "the log of the Spark stream" in join(code=INPUT)
-    assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1, 2]
+    assert "the log of the Spark stream" in join(base=tmp_path / "base/*", code=INPUT)
 
     (tmp_path / "base/p=a b" / part(2)).unlink()
     assert join()["base_id"].to_pylist() == [0, 1]
@@ -170,8 +176,15 @@ def test_a_batch_jobs_files_in_a_streams_folder_are_not_left_out(join, tmp_path,
 @pytest.mark.parametrize("entries", [{}, {".0.tmp": [0]}])
 def test_a_stream_that_has_committed_nothing_is_refused(join, tmp_path, entries):
     write_sink(tmp_path / "base", entries, range(2))
-    assert "the log of the Spark stream" in join(code=INPUT)
-    assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1]
+    for base in ("base", "base/*", "base/p=a b"):
+        assert "the log of the Spark stream" in join(base=tmp_path / base, code=INPUT)
+
+
+def test_a_stream_is_found_behind_a_link_and_in_a_folder_that_is_named_like_a_partition(join, tmp_path):
+    write_sink(tmp_path / "all/source=a", {"0": [0]}, range(2))
+    (tmp_path / "link").symlink_to("all/source=a/p=a b")
+    for base in ("link", "all/source=a/p=a b", "all/source=a/*"):
+        assert "the log of the Spark stream" in join(base=tmp_path / base, code=INPUT)
 
 
 def test_a_stream_that_is_named_by_its_log_is_indexed_and_guarded(nearjoin, join, tmp_path):

@@ -1,6 +1,8 @@
 """--vector-type, --metric hamming and --use-dims, against a brute force on what NumPy makes of the bytes."""
 
+import io
 import json
+import pickle
 import shlex
 
 import numpy as np
@@ -427,7 +429,46 @@ def test_the_only_binary_column_beside_the_ids_is_chosen(nearjoin, tmp_path):
     assert report["base_vector_column"] == "code"
 
 
-def test_the_summary_says_when_16_bit_integers_are_numbers(nearjoin, tmp_path):
-    join = write_inputs(tmp_path, make_table(np.ones((2, 3))), make_table(np.ones((2, 3), "u2")))
-    assert "pass --vector-type bfloat16" in nearjoin.run(*join).stdout
-    assert "16-bit" not in nearjoin.run(*join, *reading("bfloat16")).stdout
+@pytest.mark.parametrize("dtype", ["i2", "u2"])
+@pytest.mark.parametrize("files", [1, 60])
+def test_16_bit_integers_need_a_type_in_any_file(nearjoin, tmp_path, dtype, files):
+    rng = np.random.default_rng(1)
+    queries, base = rng.integers(0, 100, (4, 6)).astype("i1"), rng.integers(0, 30_000, (120, 6)).astype(dtype)
+    pq.write_table(make_table(queries), tmp_path / "queries")
+    (tmp_path / "base").mkdir()
+    for file, rows in enumerate(np.split(np.arange(120), files)):
+        stored = base[rows].astype(dtype if file == files // 2 else "f4")
+        pq.write_table(make_table(stored, rows), tmp_path / f"base/{file:02}")
+    join = ["join", "--queries", tmp_path / "queries", "--base", tmp_path / "base", "--out", tmp_path / "out"]
+    assert "bfloat16, or --vector-type int16" in nearjoin.run(*join, code=INPUT).stderr
+    nearjoin.run(*join, "-k", K, *reading("int16"))
+    assert read_rows(tmp_path / "out") == brute_force(make_table(queries), make_table(base), K)
+
+
+def test_binary_vectors_of_int16(nearjoin, tmp_path):
+    values = np.random.default_rng(2).integers(-30_000, 30_000, (30, 6)).astype("<i2")
+    nearjoin.run(
+        *write_inputs(tmp_path, make_table(values), binary_table(values)), "-k", K, *reading("int16")
+    )
+    assert read_rows(tmp_path / "out") == nearest(values, values, "int16")
+
+
+def test_an_index_with_no_vector_type_serves_a_join_with_int16(nearjoin, tmp_path):
+    values = np.random.default_rng(3).integers(-30_000, 30_000, (30, 6)).astype("<i2")
+    join = write_inputs(tmp_path, make_table(values), make_table(values.astype("f4")))
+    nearjoin.run("index", "--base", tmp_path / "base.parquet", "--out", tmp_path / "index")
+    nearjoin.run(*join, "-k", K, "--index", tmp_path / "index", *reading("int16"))
+    assert read_rows(tmp_path / "out") == nearest(values, values, "int16")
+
+
+def as_npy(row):
+    np.save(cell := io.BytesIO(), row)
+    return cell.getvalue()
+
+
+@pytest.mark.parametrize(("pack", "name"), [(as_npy, ".npy file"), (pickle.dumps, "pickled NumPy array")])
+@pytest.mark.parametrize("options", [[], ["--invalid", "skip"], ["--use-dims", 2]])
+def test_a_header_in_a_binary_vector_is_not_scored(nearjoin, tmp_path, pack, name, options):
+    table = pa.table({"id": range(5), "vector": [pack(row) for row in np.eye(5, 8, dtype="i1")]})
+    join = write_inputs(tmp_path, table, table)
+    assert name in nearjoin.run(*join, *reading("int8"), *options, code=INPUT).stderr

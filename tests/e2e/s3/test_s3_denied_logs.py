@@ -1,12 +1,14 @@
 """Keys that are limited to one folder may not list a log above it."""
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from harness import INPUT
 from limited_keys import ROWS, SPARK_NAME, join_under_keys_for, write_as_spark
-from minio import Minio
+from minio import REGION, Minio
 from oracle import brute_force, read_rows
+from pyiceberg.catalog.sql import SqlCatalog
 
 
 @pytest.fixture(scope="module")
@@ -77,6 +79,36 @@ def test_any_partition_is_refused_if_its_log_may_be_read(nearjoin, minio, tmp_pa
     partition = write_as_spark(minio, SPARK_NAME, has_log=True)
     run = join_under_keys_for(nearjoin, minio, partition, tmp_path, reads_all=True, code=INPUT)
     assert "Delta table" in run.stderr
+
+
+def test_a_path_means_every_row_of_its_files_if_the_keys_cannot_see_the_log(nearjoin, minio, tmp_path):
+    join_under_keys_for(nearjoin, minio, write_as_spark(minio, SPARK_NAME, has_log=True), tmp_path)
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
+
+
+def test_so_it_does_if_they_cannot_see_pyicebergs_metadata(nearjoin, minio, tmp_path):
+    access = {"s3.endpoint": minio.endpoint, "s3.region": REGION}
+    access |= {"s3.access-key-id": minio.access_key, "s3.secret-access-key": minio.secret_key}
+    catalog = SqlCatalog("c", uri=f"sqlite:///{tmp_path}/catalog", warehouse=minio.new_bucket(), **access)
+    catalog.create_namespace("n")
+    rows = pa.table({"id": [1, 2], "vector": [[1.0, 0.0], [0.0, 1.0]]})
+    table = catalog.create_table("n.items", rows.schema)
+    table.append(rows)
+    table.delete()
+    data = f"{table.location()}/data"
+    join_under_keys_for(nearjoin, minio, data, tmp_path)
+    assert read_rows(tmp_path / "out") == brute_force(rows, rows, 2)
+    join = ["join", "--queries", data, "--base", data, "--out", tmp_path / "out"]
+    assert "Iceberg table" in nearjoin.run(*join, env=minio.env, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("path", ["", "/*"])
+def test_hudis_partition_is_told_by_its_own_mark(nearjoin, minio, tmp_path, path):
+    partition = write_as_spark(minio, "rows.parquet", has_log=False)
+    minio.filesystem.open_output_stream(
+        f"{partition.removeprefix('s3://')}/.hoodie_partition_metadata"
+    ).close()
+    assert "Hudi" in join_under_keys_for(nearjoin, minio, partition + path, tmp_path, code=INPUT).stderr
 
 
 @pytest.mark.parametrize("reads_all", [False, True])

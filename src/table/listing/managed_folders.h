@@ -1,0 +1,71 @@
+// One rule keeps the files of a managed folder from passing for plain ones. It looks for the marks of
+// folder_marks.h in, beside and above a path. A file under a mark is refused, unless the mark is a log that
+// says it counts.
+#pragma once
+
+#include <arrow/type.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/listing_room.h"
+#include "base/pool.h"
+#include "store/store.h"
+#include "table/listing/streaming_sinks.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin::table {
+
+// What one path takes in, and what its listing has shown.
+struct Intake {
+  enum Kind { kFile, kGlob, kFolder };
+
+  void NoteIfMark(const std::string& url, ListingRoom& room);
+
+  Kind kind = kFolder;
+  std::string root = {};  // The folder that holds all its files.
+  std::vector<ObjectInfo> files = {};
+  std::set<std::string> marks = {};
+  bool follows_stream_logs = false;  // Then `files` has only those that a Spark stream has committed.
+};
+
+// It asks the store about each folder once, for all the paths of a table.
+class ManagedFolders {
+ public:
+  ManagedFolders(Store& store, Pool& pool) : store_(store), pool_(pool) {}
+
+  // Throws kInput unless all that `input` takes in counts. `aliases` are other paths of its files, and of
+  // its root with a final slash.
+  void RequirePlain(const std::string& input, const Intake& intake, std::span<const std::string> aliases);
+
+  // Whether it found a stream's log that no listing had shown. That may name a batch of which the listing
+  // has half, so list the files again. It then goes by the same log.
+  bool has_found_log_late() const { return has_found_log_late_; }
+
+ private:
+  void AskForMarks(const Intake& intake, std::span<const std::string_view> paths, const std::string& witness,
+                   std::set<std::string>& marks);
+  void RequireNoDeniedLog(const std::string& input, const Intake& intake);
+
+  Store& store_;
+  Pool& pool_;
+  // The marks in each folder that it has asked about. Nothing if the keys may not list it.
+  std::map<std::string, std::optional<std::vector<std::string>>> answers_;
+  std::map<std::vector<std::string>, IsCommitted> logs_;  // By the URLs of their files.
+  std::set<std::string> roots_without_log_;
+  bool has_found_log_late_ = false;
+};
+
+// The rest of the rule, for a file that no table format declares, once it is open.
+void RequireUnmarkedFooter(const DataFile& file, const arrow::Schema& schema);
+
+// The names in a bucket's folder, or nothing if the keys may not list it. A denial is believed only if it is
+// repeated while the store answers about `witness`, which the keys may read.
+std::optional<std::vector<std::string>> NamesUnlessDenied(Store& store, const std::string& folder,
+                                                          const std::string& witness);
+
+}  // namespace nearjoin::table
