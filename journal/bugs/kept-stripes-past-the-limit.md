@@ -9,6 +9,6 @@ room for three on each. The first worker kept all eight, and reached 2,796 MiB.
 
 **Fix.** It adopts only as many as the plan has room for, those with the fewest copies first. The worker drops the others.
 
-**Test.** `KeepsNoMoreOfAnEarlierJobsStripesThanFit` in `tests/cluster/coordinator/placement_test.cc`.
+**Test.** `KeepsNoMoreOfAnEarlierJobsStripesThanFit` in `tests/cluster/coordinator/stripe_copies_test.cc`.
 
 **Cost.** In that case the dropped stripes are read again.

@@ -8,7 +8,6 @@
 #include "job/bottleneck.h"
 #include "job/replanning.h"
 #include "plan/status.h"
-#include "plan/steps.h"
 #include "planner/cost_model.h"
 
 namespace nearjoin {
@@ -87,9 +86,7 @@ void Meter::CountHeartbeat(const Address& worker, const Heartbeat& heartbeat, do
     timeline_.Count(heartbeat.incarnation(), std::move(effort), now - submitted_at_);
 }
 
-void Meter::Observe(const TaskBoard& board, bool stripes_are_ready, uint32_t workers, double now) {
-  const std::optional<uint32_t> finding = FindingToLoad(plan_);
-  const bool loading = board.pass() && !stripes_are_ready && (!finding || board.IsFinished(*finding));
+void Meter::Observe(const TaskBoard& board, bool loading, uint32_t workers, double now) {
   timeline_.Observe(board.active(), loading, now - submitted_at_);
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board.IsNeeded(step)) forecast_.Skip(step);

@@ -20,11 +20,8 @@ class Meter {
   void CountFinished(const FinishedTask& finished);
   void CountHeartbeat(const Address& worker, const Heartbeat& heartbeat, double now);
   void CountLoss() { counters_.set_workers_lost(counters_.workers_lost() + 1); }
-  void CountReloads(uint32_t stripes) {
-    counters_.set_stripes_reloaded(counters_.stripes_reloaded() + stripes);
-  }
   uint64_t losses() const { return counters_.workers_lost(); }
-  void Observe(const TaskBoard& board, bool stripes_are_ready, uint32_t workers, double now);
+  void Observe(const TaskBoard& board, bool loading, uint32_t workers, double now);
   double SecondsLeft() const { return forecast_.SecondsLeft(); }
 
   void Describe(JobStatus& status, double now) const;

@@ -9,8 +9,7 @@ constexpr size_t kLargeFleet = 16;
 
 }  // namespace
 
-void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
-                        const std::optional<Placement>& placement) {
+void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board, Placement& placement) {
   if (runtime_.Now() < due_at_) return;
   if (crew.size() >= kLargeFleet) due_at_ = runtime_.Now() + kTickSeconds;
   const RouteTable& table = log_.table();
@@ -28,18 +27,10 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
     }
     has_crew_changed_ = false;
   }
-  if (placement) change.set_begins_pass(std::exchange(pass_, placement->pass()) != placement->pass());
-  const bool begins_pass = change.begins_pass();
+  placement.ClearRoutes(change);
   append();
 
-  if (placement &&
-      (std::exchange(placement_version_, placement->version()) != placement->version() || begins_pass))
-    AddHolders(*placement, change);
-  std::vector<uint32_t> turned;
-  if (placement &&
-      (std::exchange(readiness_, placement->readiness()) != placement->readiness() || begins_pass))
-    std::ranges::set_symmetric_difference(table.unready(), placement->Unready(), std::back_inserter(turned));
-  change.mutable_turned()->Assign(turned.begin(), turned.end());
+  placement.AddRoutes(table, change);
   for (const TaskId task : board.TakeMoved()) {
     const Address* keeper = board.KeeperOf(task);
     if (keeper == nullptr && table.KeeperOf(task.step, task.index) == nullptr) continue;
@@ -53,15 +44,6 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
   log_.Send(table.Roots(), first);
   std::erase_if(orphans_, [&](const Address& worker) { return !crew.contains(worker); });
   log_.Send(std::vector(orphans_.begin(), orphans_.end()), first);
-}
-
-void RouteBook::AddHolders(const Placement& placement, RouteChange& change) {
-  for (const auto& [stripe, workers] : placement.Holders()) {
-    if (workers == log_.table().HoldersOf(stripe)) continue;
-    RouteChange::Holders& holders = *change.add_holders();
-    holders.set_stripe(stripe);
-    for (const Address& worker : workers) holders.add_workers(log_.table().NumberOf(worker));
-  }
 }
 
 void RouteBook::Mend(const Address& worker, const Heartbeat& heartbeat, double patience) {

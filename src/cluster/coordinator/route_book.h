@@ -1,7 +1,6 @@
 // Writes the log of routes: whatever the crew, the placement and the board have that the log does not.
 #pragma once
 
-#include <optional>
 #include <set>
 
 #include "cluster/coordinator/placement.h"
@@ -17,19 +16,14 @@ class RouteBook {
   RouteLog& log() { return log_; }
   // A large fleet gets its changes once a tick, unless this is called.
   void Hurry() { due_at_ = 0; }
-  void Publish(const std::set<Address>& crew, TaskBoard& board, const std::optional<Placement>& placement);
+  void Publish(const std::set<Address>& crew, TaskBoard& board, Placement& placement);
   // Sends the worker what it lacks, if the tree has brought it nothing for that long.
   void Mend(const Address& worker, const Heartbeat& heartbeat, double patience);
   void NoteCrewChange() { has_crew_changed_ = true; }
 
  private:
-  void AddHolders(const Placement& placement, RouteChange& change);
-
   Runtime& runtime_;
   RouteLog log_;
-  std::optional<uint32_t> pass_;
-  uint64_t placement_version_ = 0;
-  uint64_t readiness_ = 0;
   double due_at_ = 0;
   bool has_crew_changed_ = false;
   std::map<Address, std::pair<uint32_t, double>> laggards_;  // How many changes each has, and since when.

@@ -43,7 +43,8 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
       meter_(plan, resumed.has_report() ? std::optional(resumed.report()) : std::nullopt,
              AgeOf(plan, runtime.WallMicros()), runtime.Now()),
       crew_(plan, roster, hooks_.note, hooks_.is_given),
-      board_(plan, IsWarm(), ReceiptsIn(resumed)),
+      placement_(Placement::Of({runtime, plan, roster, crew_, churn_, hooks_.note, hooks_.is_given})),
+      board_(plan, placement_->IsWarm(), ReceiptsIn(resumed)),
       budget_(plan.layout(), runtime.Now(), plan.layout().chunk_rows() * SampledRowBytes(plan.base())),
       lineup_(Hash(plan.run_id())),
       routes_(runtime),
@@ -54,25 +55,6 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
   while (resumed.has_report() && meter_.losses() + roster.alive() < plan.fleet().workers())
     meter_.CountLoss();
   SaveProgress();
-}
-
-std::set<Address> Scheduler::WarmWorkers() const {
-  std::set<Address> warm;
-  for (const auto& [worker, member] : roster_.members()) {
-    if (member.alive && hooks_.is_given(worker) && member.latest.stripes_name() == plan_.stripes_name() &&
-        !member.latest.ready_stripes().empty())
-      warm.insert(worker);
-  }
-  return warm;
-}
-
-bool Scheduler::IsWarm() const {
-  std::set<uint32_t> held;
-  for (const Address& worker : warm_workers_) {
-    const auto& ready = roster_.members().at(worker).latest.ready_stripes();
-    held.insert(ready.begin(), ready.end());
-  }
-  return !held.empty() && held.size() == uint64_t{plan_.layout().stripes()} * plan_.layout().passes();
 }
 
 void Scheduler::ReviewCrew() {
@@ -94,7 +76,7 @@ void Scheduler::Enlist(const Address& worker) {
   routes_.NoteCrewChange();
   churn_.NoteJoined();
   budget_.Add(worker, heartbeat.store());
-  if (placement_) AddToPlacement(worker);
+  placement_->Add(worker);
   HearProducts(worker);
   for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
   for (const Task& task : heartbeat.running())
@@ -106,7 +88,7 @@ std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   routes_.NoteCrewChange();
   budget_.Remove(worker);
   lineup_.NoteLeft(worker);
-  if (placement_) placement_->Remove(worker);
+  placement_->Remove(worker);
   unsaved_.mutable_report();
   changed_.erase(worker);
   return board_.Remove(worker);
@@ -118,9 +100,8 @@ void Scheduler::Turn(const Address& worker) {
   budget_.Add(worker, HeartbeatOf(worker).store());
   lineup_.NoteLeft(worker);
   changed_.insert(worker);
-  if (!placement_) return;
   placement_->Remove(worker);
-  AddToPlacement(worker);
+  placement_->Add(worker);
 }
 
 void Scheduler::OnJoined(const Address& worker) {
@@ -193,17 +174,11 @@ void Scheduler::Hear(const Address& worker) {
                                     plan_.state_url())));
   }
 
-  const bool is_draining = roster_.members().at(worker).latest.draining();
-  if (placement_ && (is_draining || crew_.GivesUpStripes(worker))) placement_->Retire(worker);
+  placement_->Hear(worker);
   if (MayLeave(worker) && (heartbeat.wound_down() || heartbeat.ready_stripes().empty())) {
     crew_.Dismiss(worker);
     ReviewCrew();
   }
-  if (!placement_ || is_draining || heartbeat.stripes_name() != plan_.stripes_name()) return;
-  for (const uint32_t stripe : heartbeat.ready_stripes()) placement_->NoteReady(worker, stripe, now);
-  // Where queries probe, the pairs that a worker scores in a second tell more of its lists than of its speed.
-  if (!plan_.has_approx() && plan_.spec().match_on().empty())
-    placement_->NoteScored(worker, heartbeat.counters().pairs(), heartbeat.busy_seconds());
 }
 
 void Scheduler::HearProducts(const Address& worker) {
@@ -214,7 +189,7 @@ void Scheduler::HearProducts(const Address& worker) {
 
 bool Scheduler::MayLeave(const Address& worker) const {
   return roster_.members().at(worker).latest.draining() && board_.TasksOf(worker).empty() &&
-         (!placement_ || placement_->Ready() || crew_.CountFullMembers() == 1);
+         (placement_->IsWhole() || crew_.CountFullMembers() == 1);
 }
 
 void Scheduler::Blame(const Address& worker, const Error& error) {
@@ -253,8 +228,7 @@ void Scheduler::Tick() {
     const Step& step = StepAt(plan_, number);
     for (uint32_t earlier = 0; earlier < number; ++earlier)
       awaits_finding |= StepAt(plan_, earlier).keeping() == Step::FINDING && !board_.IsSettled(earlier);
-    if ((step.has_pass() && !placement_->Ready()) || (awaits_finding && !step.reads_input()) ||
-        board_.IsStalled(number) ||
+    if (placement_->HoldsUp(step) || (awaits_finding && !step.reads_input()) || board_.IsStalled(number) ||
         (step.has_overlaps() && !board_.LeasesOf(step.overlaps()).has_done_awaited()))
       board_.LeasesOf(number).Excuse(now);
     if (IsBlock(step)) Widen(number);
@@ -270,11 +244,11 @@ void Scheduler::Tick() {
   Dispatch();
 }
 
-// Blocks that wait for lost stripes leave the others idle. So further blocks begin, one on each worker for
+// Blocks that wait for lost rows leave the others idle. So further blocks begin, one on each worker for
 // every few seconds of that. Under churn a worker takes few, which then end sooner than it does.
 void Scheduler::Widen(uint32_t number) {
   Leases& leases = board_.LeasesOf(number);
-  if (placement_->Ready() || !leases.has_finished_some()) whole_at_ = runtime_.Now();
+  if (!placement_->HoldsUp(StepAt(plan_, number)) || !leases.has_finished_some()) whole_at_ = runtime_.Now();
   const auto more = static_cast<uint32_t>((runtime_.Now() - whole_at_) / kLateTaskSeconds);
   const uint32_t width =
       StepAt(plan_, number).tasks_per_worker() + std::min(more, plan_.bounds().spare_blocks());
@@ -283,46 +257,16 @@ void Scheduler::Widen(uint32_t number) {
 
 // While the store is busy, it is the likely cause of a late load.
 void Scheduler::Relieve() {
-  if (!placement_) return;
   std::set<Address> idle;
-  std::map<Address, Placement::Waits> waits;
   for (const Address& worker : crew_.members()) {
     if (HeartbeatOf(worker).underused() && !budget_.IsBusy(runtime_.Now())) idle.insert(worker);
-    waits[worker].insert(HeartbeatOf(worker).waits().begin(), HeartbeatOf(worker).waits().end());
   }
   are_most_idle_ = 2 * idle.size() >= crew_.members().size();
-  for (const uint32_t stripe : placement_->Relieve(waits, idle, runtime_.Now()))
-    hooks_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
-}
-
-void Scheduler::AddToPlacement(const Address& worker) {
-  const Heartbeat& latest = roster_.members().at(worker).latest;
-  placement_->Add(worker,
-                  latest.stripes_name() == plan_.stripes_name() ? latest : Heartbeat::default_instance(),
-                  runtime_.Now());
-  if (crew_.GivesUpStripes(worker)) placement_->Retire(worker);
+  placement_->Relieve(idle);
 }
 
 void Scheduler::Place() {
-  const double now = runtime_.Now();
-  if (!board_.pass()) return;
-  if (!placement_ || placement_->pass() != board_.pass()) {
-    if (placement_) meter_.CountReloads(placement_->reloads());
-    placement_.emplace(plan_.layout(), *board_.pass(), runtime_.Random());
-    next_to_weigh_ = 0;
-    for (const Address& worker : crew_.members()) AddToPlacement(worker);
-    routes_.Hurry();
-  }
-  for (uint32_t step = next_to_weigh_; std::cmp_less(step, plan_.steps_size()); ++step) {
-    const auto receipt = board_.receipts().find({step, 0});
-    if (receipt == board_.receipts().end() || receipt->second.stripe_loads().empty()) continue;
-    placement_->Weigh(receipt->second.stripe_loads());
-    placement_->Group(receipt->second.stripe_order());
-    next_to_weigh_ = step + 1;
-  }
-  const std::optional<uint32_t> finding = FindingToLoad(plan_);
-  if (!placement_->is_loading() && (!finding || board_.IsFinished(*finding))) placement_->StartLoading(now);
-  placement_->Repair(now, churn_.is_high());
+  if (placement_->Place(board_)) routes_.Hurry();
 }
 
 // A read whose input is being made again holds no permit, since the making may need it.
@@ -379,8 +323,8 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
            board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
   };
   // Any other worker would need the base read again for a finding that these have kept.
-  if (KindAt(plan_, number).stays_with_stripes && !warm_workers_.contains(worker) &&
-      std::ranges::any_of(warm_workers_, can_work))
+  if (KindAt(plan_, number).stays_with_stripes && !placement_->warm_workers().contains(worker) &&
+      std::ranges::any_of(placement_->warm_workers(), can_work))
     return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {
     TaskHomes& homes = homes_.try_emplace(number, step).first->second;
@@ -413,21 +357,21 @@ bool Scheduler::GrantWithoutRoom(const Address& worker, uint32_t step) {
 void Scheduler::Dispatch() {
   if (proposal_) return;
   Place();
-  meter_.Observe(board_, placement_ && placement_->Ready(), crew_.members().size(), runtime_.Now());
+  meter_.Observe(board_, placement_->IsLoading(board_), crew_.members().size(), runtime_.Now());
   if (board_.done()) CheckParts();
   // When a step finishes, everyone may have new tasks, routes or findings.
   bool has_moved_on = false;
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
     has_moved_on = true;
-    if (placement_ && StepAt(plan_, step).has_pass()) placement_->ForgetSpeeds();
+    placement_->NoteFinished(StepAt(plan_, step));
     spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(),
                   budget_.bound());
   }
   if (has_moved_on) routes_.Hurry();
   const std::set<Address>& crew = crew_.members();
-  routes_.Publish(crew, board_, placement_);
-  if (placement_) changed_.merge(placement_->TakeChanged());
+  routes_.Publish(crew, board_, *placement_);
+  changed_.merge(placement_->TakeChanged());
   // The roots of the relay tree fetch a finding for all the others.
   for (const Address& root : routes().table().Roots()) {
     if (has_moved_on) changed_.insert(root);
@@ -547,7 +491,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_store_permits(budget_.PermitsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
   orders.set_loses_blocks(churn_.is_high());
-  if (placement_) placement_->FillOrders(worker, orders);
+  placement_->FillOrders(worker, orders);
 }
 
 std::string Scheduler::Obstacle(bool counts_silence) const {
@@ -577,7 +521,7 @@ JobStatus Scheduler::Status() const {
   *report.mutable_sat_out() = earlier_report_.sat_out();
   crew_.Describe(report);
   Counters& counters = *report.mutable_counters();
-  if (placement_) counters.set_stripes_reloaded(counters.stripes_reloaded() + placement_->reloads());
+  placement_->AddTo(counters);
   counters.set_tasks_redone(counters.tasks_redone() + board_.repeats());
   if (!RecentTrouble().empty()) {
     SetWaitingForStore(status, trouble_);
@@ -585,8 +529,7 @@ JobStatus Scheduler::Status() const {
     SetWaitingForWorkers(status, plan_);
   } else if (status.activity().empty() && !board_.active().empty()) {
     const Step& step = StepAt(plan_, board_.active().front());
-    status.set_activity(step.has_pass() && !(placement_ && placement_->Ready()) ? "loading the base"
-                                                                                : step.activity());
+    status.set_activity(placement_->HoldsUp(step) ? "loading the base" : step.activity());
   }
   return status;
 }

@@ -1,4 +1,4 @@
-// Drives one job through its steps: leases tasks, places stripes, and collects receipts.
+// Drives one job through its steps: leases tasks, and collects receipts. Its Placement sees to the base.
 //
 // It never sees a vector or a tile. All that it knows can be rebuilt from the store and from heartbeats.
 #pragma once
@@ -68,15 +68,13 @@ class Scheduler {
 
  private:
   const Heartbeat& HeartbeatOf(const Address& worker) const { return crew_.HeartbeatOf(worker); }
-  std::set<Address> WarmWorkers() const;
-  bool IsWarm() const;
 
   void ReviewCrew();
   void Enlist(const Address& worker);
   std::vector<TaskId> Discharge(const Address& worker);
   void Turn(const Address& worker);  // See Crew::Changes.
   void Hear(const Address& worker);
-  // It was asked to stop, its tasks are done, and others hold its stripes.
+  // It was asked to stop, its tasks are done, and others hold its rows.
   bool MayLeave(const Address& worker) const;
   void Collect(const Address& worker, const FinishedTask& finished);
   void HearProducts(const Address& worker);
@@ -86,7 +84,6 @@ class Scheduler {
   void Place();
   void Relieve();
   void Widen(uint32_t number);
-  void AddToPlacement(const Address& worker);
   bool Grant(const Address& worker);
   bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
   std::vector<TaskId> Trials() const;
@@ -109,23 +106,20 @@ class Scheduler {
   const double predicted_seconds_ = Forecast(plan_).SecondsLeft();
   Motion motion_;
   Crew crew_;
-  const std::set<Address> warm_workers_ =
-      WarmWorkers();  // They came with stripes, and the findings for those.
+  Churn churn_{plan_};
+  const std::unique_ptr<Placement> placement_;
   TaskBoard board_;
   StoreBudget budget_;
   SuspectTasks suspects_;
-  Churn churn_{plan_};
   Lineup lineup_;
   std::map<uint32_t, TaskHomes> homes_;  // By step.
   RouteBook routes_;
   Progress unsaved_;
-  std::optional<Placement> placement_;
-  uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
-  std::set<Address> changed_;   // Their orders may differ from the last ones sent.
+  std::set<Address> changed_;  // Their orders may differ from the last ones sent.
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
   bool are_most_idle_ = false;
-  double whole_at_ = runtime_.Now();  // When no stripe was last being rebuilt.
+  double whole_at_ = runtime_.Now();  // When the blocks last waited for no rows.
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/worker/loading/borrowing.h"
 #include "cluster/worker/spread_order.h"
 #include "plan/steps.h"
 
@@ -24,6 +25,11 @@ constexpr double kLongestParcelSeconds = 8;
 constexpr double kLongestSharedParcelSeconds = 0.5;
 
 }  // namespace
+
+void Holder::Follow(const Orders& orders) {
+  if (!orders.stands_by()) Hold(orders.holdings());
+  winds_down_ = orders.winds_down();
+}
 
 void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
   std::erase_if(loaders_, [&](const auto& held) {
@@ -60,16 +66,21 @@ StripesByNumber Holder::BuiltStripes() const {
   return built;
 }
 
-void Holder::OnQuestion(const Caller& caller, const Question::Slot& question) {
-  if (const auto held = loaders_.find(question.stripe()); held != loaders_.end())
-    held->second.OnQuestion(caller, question.slot());
+void Holder::OnQuestion(const Caller& caller, const Question& question) {
+  if (question.has_cached_object()) Lend(context_, caller, question);
+  if (const auto held = loaders_.find(question.slot().stripe());
+      question.has_slot() && held != loaders_.end())
+    held->second.OnQuestion(caller, question.slot().slot());
+  if (const auto stripe = question.has_columns() ? StripeAt(question.columns().stripe()) : nullptr) {
+    context_.calls.Give(
+        caller, [stripe, question] { return Reply{stripe->CarriedColumns(question.columns().positions())}; });
+  }
 }
 
-void Holder::OnQuestion(const Caller& caller, const Question::Columns& question) {
-  if (const auto stripe = StripeAt(question.stripe())) {
-    context_.calls.Give(caller,
-                        [stripe, question] { return Reply{stripe->CarriedColumns(question.positions())}; });
-  }
+void Holder::Receive(const Address& from, PeerMessage& message) {
+  if (message.has_offer()) OnOffer(from, message.offer());
+  if (message.has_withdraw()) OnWithdraw(from, message.withdraw());
+  if (message.has_parcel()) OnParcel(from, std::move(*message.mutable_parcel()));
 }
 
 void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {

@@ -9,6 +9,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/worker/duty.h"
 #include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
 
@@ -16,7 +17,7 @@ namespace nearjoin {
 
 using StripesByNumber = std::map<uint32_t, std::shared_ptr<const Stripe>>;
 
-class Holder {
+class Holder : public Duty {
  public:
   // Finds a block's owner on this worker, or gives null.
   using OwnerOf = std::function<Owner*(const Task&)>;
@@ -29,18 +30,18 @@ class Holder {
         owner_of_(std::move(owner_of)),
         loading_(context, relay, [this] { return !claimed_at_.empty(); }) {}
 
+  void Follow(const Orders& orders) override;
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
   StripesByNumber BuiltStripes() const;
-  void set_winds_down(bool winds_down) { winds_down_ = winds_down; }
 
+  void Receive(const Address& from, PeerMessage& message) override;
   void OnOffer(const Address& owner, const TileKeys& tiles);
   void OnWithdraw(const Address& owner, const TileKeys& tiles);
   void OnParcel(const Address& owner, Parcel parcel);
-  void OnQuestion(const Caller& caller, const Question::Slot& question);
-  void OnQuestion(const Caller& caller, const Question::Columns& question);
-  void Tick();
+  void OnQuestion(const Caller& caller, const Question& question) override;
+  void Tick() override;
 
-  void Describe(Heartbeat& heartbeat) const;
+  void Describe(Heartbeat& heartbeat) const override;
 
  private:
   struct Ticket {

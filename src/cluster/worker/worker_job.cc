@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/free_memory.h"
-#include "cluster/worker/loading/borrowing.h"
 #include "job/input_sums.h"
 #include "job/ledger.h"
 #include "job/opening.h"
@@ -107,6 +106,7 @@ Detached WorkerJob::Begin(Batch packed_plan) {
   shelf_.emplace(context_, *relay_);
   holder_.emplace(context_, *relay_, std::move(kept.stripes),
                   [this](const Task& task) { return OwnerOf(task); });
+  duties_ = {&*holder_};
   Apply();
   hooks_.on_begun();
 }
@@ -183,8 +183,7 @@ void WorkerJob::Apply() {
     HasRoomFor(id) ? void(assignments_.try_emplace(id, context_, *relay_, *shelf_, id))
                    : declined_.push_back(id);
   }
-  if (!orders_.stands_by()) holder_->Hold(orders_.holdings());
-  holder_->set_winds_down(orders_.winds_down());
+  for (Duty* duty : duties_) duty->Follow(orders_);
   relay_->NoteMade(orders_.findings());
   for (uint32_t number = 0; const Step& step : context_.plan().steps()) {
     if (step.has_needed_until() && std::ranges::count(orders_.findings(), step.needed_until()) > 0)
@@ -224,12 +223,6 @@ void WorkerJob::Receive(const Address& from, Message message) {
 
 void WorkerJob::OnPeerMessage(const Address& from, PeerMessage message) {
   switch (message.body_case()) {
-    case PeerMessage::kOffer:
-      return holder_->OnOffer(from, message.offer());
-    case PeerMessage::kWithdraw:
-      return holder_->OnWithdraw(from, message.withdraw());
-    case PeerMessage::kParcel:
-      return holder_->OnParcel(from, std::move(*message.mutable_parcel()));
     case PeerMessage::kClaim:
       if (Owner* owner = OwnerOf(message.claim().task())) return owner->OnClaim(from, message.claim());
       return context_.peers.Send(from, &PeerMessage::mutable_withdraw, message.claim());
@@ -246,8 +239,8 @@ void WorkerJob::OnPeerMessage(const Address& from, PeerMessage message) {
       return context_.calls.OnReminder(from, message.reminder());
     case PeerMessage::kAnswer:
       return context_.calls.OnAnswer(from, std::move(*message.mutable_answer()));
-    case PeerMessage::BODY_NOT_SET:
-      return;
+    default:
+      for (Duty* duty : duties_) duty->Receive(from, message);
   }
 }
 
@@ -255,10 +248,8 @@ void WorkerJob::OnQuestion(const Address& from, const Question& question) {
   const Caller caller = context_.calls.OnQuestion(from, question);
   if (!question.meant_for().empty()) return context_.calls.PassOn(caller, question);
   if (question.has_products()) shelf_->OnQuestion(caller, question.products());
-  if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
-  if (question.has_columns()) holder_->OnQuestion(caller, question.columns());
   if (question.has_finding()) relay_->OnQuestion(caller, question.finding(), question.piece());
-  if (question.has_cached_object()) Lend(context_, caller, question);
+  for (Duty* duty : duties_) duty->OnQuestion(caller, question);
   if (IsForThePlan(question)) plan_relay_.OnQuestion(caller, question.piece());
 }
 
@@ -273,7 +264,7 @@ void WorkerJob::Tick() {
   if (!context_.store->UnansweredUrl().empty()) TestStores();
   scratch_watch_.Tick();
   relay_->Tick();
-  holder_->Tick();
+  for (Duty* duty : duties_) duty->Tick();
   for (auto& [task, assignment] : assignments_) {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
@@ -310,7 +301,7 @@ void WorkerJob::Describe(Heartbeat& heartbeat) const {
   scratch_watch_.Describe(heartbeat);
   core_watch_.Describe(heartbeat);
   shelf_->Describe(heartbeat);
-  holder_->Describe(heartbeat);
+  for (const Duty* duty : duties_) duty->Describe(heartbeat);
   for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();
   for (const auto& [task, assignment] : assignments_) {
     if (assignment.finished()) *heartbeat.add_finished() = *assignment.finished();

@@ -76,6 +76,7 @@ class WorkerJob {
   std::optional<FindingsRelay> relay_;
   std::optional<Shelf> shelf_;
   std::optional<Holder> holder_;
+  std::vector<Duty*> duties_;
   std::map<TaskId, Assignment> assignments_;
   std::vector<TaskId> declined_;
   bool is_testing_stores_ = false;

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/placement.h"
+#include "cluster/coordinator/stripe_copies.h"
 
 #include <gmock/gmock.h>
 
@@ -30,7 +30,7 @@ Heartbeat Holding(std::initializer_list<uint32_t> stripes) {
   return heartbeat;
 }
 
-std::vector<uint32_t> StripesOf(const Placement& placement, const Address& worker) {
+std::vector<uint32_t> StripesOf(const StripeCopies& placement, const Address& worker) {
   Orders orders;
   placement.FillOrders(worker, orders);
   std::vector<uint32_t> stripes;
@@ -38,13 +38,14 @@ std::vector<uint32_t> StripesOf(const Placement& placement, const Address& worke
   return stripes;
 }
 
-std::vector<size_t> Copies(const Placement& placement) {
+std::vector<size_t> Copies(const StripeCopies& placement) {
   std::vector<size_t> copies;
   for (const auto& [stripe, holders] : placement.Holders()) copies.push_back(holders.size());
   return copies;
 }
 
-std::vector<Address> AddWorkers(Placement& placement, uint32_t count, const std::vector<float>& loads = {}) {
+std::vector<Address> AddWorkers(StripeCopies& placement, uint32_t count,
+                                const std::vector<float>& loads = {}) {
   std::vector<Address> workers;
   while (workers.size() < count)
     placement.Add(workers.emplace_back(std::format("w{}", workers.size())), {}, 0);
@@ -55,8 +56,9 @@ std::vector<Address> AddWorkers(Placement& placement, uint32_t count, const std:
 }
 
 // All of a worker's stripes wait alike.
-std::vector<uint32_t> Relieve(Placement& placement, const std::map<Address, double>& backlogs, double now) {
-  std::map<Address, Placement::Waits> waits;
+std::vector<uint32_t> Relieve(StripeCopies& placement, const std::map<Address, double>& backlogs,
+                              double now) {
+  std::map<Address, StripeCopies::Waits> waits;
   for (const auto& [worker, seconds] : backlogs) {
     for (const uint32_t stripe : StripesOf(placement, worker)) waits[worker][stripe] = seconds;
   }
@@ -64,40 +66,40 @@ std::vector<uint32_t> Relieve(Placement& placement, const std::map<Address, doub
 }
 
 // No tile waits for a claim.
-std::vector<uint32_t> RelieveAmongIdle(Placement& placement, const std::set<Address>& idle, double now) {
-  std::map<Address, Placement::Waits> waits;
+std::vector<uint32_t> RelieveAmongIdle(StripeCopies& placement, const std::set<Address>& idle, double now) {
+  std::map<Address, StripeCopies::Waits> waits;
   for (const Address& worker : idle) waits[worker];
   return placement.Relieve(waits, idle, now);
 }
 
-void FinishLoads(Placement& placement, double now) {
+void FinishLoads(StripeCopies& placement, double now) {
   for (const auto& [stripe, holders] : placement.Holders()) {
     for (const Address& holder : holders) placement.NoteReady(holder, stripe, now);
   }
 }
 
-TEST(Placement, CopiesAreEven) {
+TEST(StripeCopies, CopiesAreEven) {
   Layout layout = LayoutOf(20, 2, 3);
   layout.set_copies(4);
-  Placement placement(layout, 0, 1);
+  StripeCopies placement(layout, 0, 1);
   AddWorkers(placement, 40);
   EXPECT_THAT(Copies(placement), Each(4));
   EXPECT_FALSE(placement.Ready());
   EXPECT_EQ(placement.reloads(), 0);
 }
 
-TEST(Placement, AFleetThatHasGrownSharesOutThePlannedCopiesAndLoadsNoMore) {
-  Placement placement(LayoutOf(80, 8, 11), 0, 1);
+TEST(StripeCopies, AFleetThatHasGrownSharesOutThePlannedCopiesAndLoadsNoMore) {
+  StripeCopies placement(LayoutOf(80, 8, 11), 0, 1);
   for (const Address& worker : AddWorkers(placement, 40))
     EXPECT_THAT(StripesOf(placement, worker), testing::SizeIs(2));
   EXPECT_THAT(Copies(placement), Each(1));
 }
 
-TEST(Placement, WorkersThatAreReplacedInTurnSoonLoseNoStripe) {
+TEST(StripeCopies, WorkersThatAreReplacedInTurnSoonLoseNoStripe) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Layout layout = LayoutOf(8, 2, 3);
     layout.set_copies(2);
-    Placement placement(layout, 0, seed);
+    StripeCopies placement(layout, 0, seed);
     std::vector<Address> workers = AddWorkers(placement, 8);
     // A load takes longer than a turn.
     for (size_t turn = 0; turn < 100; ++turn) {
@@ -116,19 +118,19 @@ TEST(Placement, WorkersThatAreReplacedInTurnSoonLoseNoStripe) {
   }
 }
 
-TEST(Placement, WorkersThatAllCameTogetherGetTheirSharesUnderChurn) {
-  Placement placement(LayoutOf(2, 1, 1), 0, 1);
+TEST(StripeCopies, WorkersThatAllCameTogetherGetTheirSharesUnderChurn) {
+  StripeCopies placement(LayoutOf(2, 1, 1), 0, 1);
   for (int worker = 0; worker < 8; ++worker) placement.Add(std::to_string(worker), {}, 0);
   placement.StartLoading(0);
   placement.Repair(0, /*is_churned=*/true);
   EXPECT_THAT(Copies(placement), ElementsAre(4, 4));
 }
 
-TEST(Placement, SharesAreSmallerFromAShortLifeUntilTheChurnEnds) {
+TEST(StripeCopies, SharesAreSmallerFromAShortLifeUntilTheChurnEnds) {
   Layout layout = LayoutOf(8, 8, 8);
   layout.set_copies(8);
   layout.set_stripe_seconds(1);
-  Placement placement(layout, 0, 1);
+  StripeCopies placement(layout, 0, 1);
   AddWorkers(placement, 8);
   const auto share_of_replacement = [&](const Address& worker, double now, bool is_churned) {
     placement.Remove(worker);
@@ -144,8 +146,8 @@ TEST(Placement, SharesAreSmallerFromAShortLifeUntilTheChurnEnds) {
   EXPECT_THAT(Copies(placement), Each(8));
 }
 
-TEST(Placement, WaitsASecondForReplacementsOnlyUnderChurn) {
-  Placement placement(LayoutOf(8, 1, 2), 0, 1);
+TEST(StripeCopies, WaitsASecondForReplacementsOnlyUnderChurn) {
+  StripeCopies placement(LayoutOf(8, 1, 2), 0, 1);
   AddWorkers(placement, 8);
   auto reloads_at = [&, before = 0U](double now) mutable {
     placement.Repair(now, /*is_churned=*/true);
@@ -160,15 +162,15 @@ TEST(Placement, WaitsASecondForReplacementsOnlyUnderChurn) {
   EXPECT_GT(reloads_at(21), 0);
   EXPECT_THAT(Copies(placement), Each(testing::Gt(0)));
 
-  Placement calm(LayoutOf(8, 1, 2), 0, 1);
+  StripeCopies calm(LayoutOf(8, 1, 2), 0, 1);
   AddWorkers(calm, 8);
   calm.Remove("w0");
   calm.Repair(10);
   EXPECT_GT(calm.reloads(), 0);
 }
 
-TEST(Placement, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {
-  Placement placement(LayoutOf(6, 2, 3), 0, 1);
+TEST(StripeCopies, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {
+  StripeCopies placement(LayoutOf(6, 2, 3), 0, 1);
   placement.Add("a", Holding({0, 1, 2, 3, 4, 5}), 0);
   placement.Add("b", Holding({0, 1, 2, 3, 4, 5}), 0);
   EXPECT_THAT(StripesOf(placement, "a"), ElementsAre(0, 1, 2));
@@ -176,7 +178,7 @@ TEST(Placement, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {
   EXPECT_TRUE(placement.Ready());
 }
 
-TEST(Placement, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
+TEST(StripeCopies, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
   std::mt19937 random(0);
   for (uint32_t seed = 0; seed < 300; ++seed) {
     const uint32_t count = 1 + random() % 24;
@@ -184,7 +186,7 @@ TEST(Placement, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
     const uint32_t survivors = count - count / 4;
     const uint32_t each = std::min<uint32_t>(stripes, (stripes * (1 + random() % 3) + count - 1) / count);
     const uint32_t most = std::max(each + 1, (stripes + survivors - 1) / survivors);
-    Placement placement(LayoutOf(stripes, each, most), 0, seed);
+    StripeCopies placement(LayoutOf(stripes, each, most), 0, seed);
     std::vector<Address> workers = AddWorkers(placement, count);
     std::ranges::shuffle(workers, random);
     for (; workers.size() > survivors; workers.pop_back()) placement.Remove(workers.back());
@@ -199,8 +201,8 @@ TEST(Placement, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
   }
 }
 
-TEST(Placement, ANewLeaderKeepsWhatWorkersHoldOfThisPass) {
-  Placement placement(LayoutOf(2, 1, 2), 1, 1);
+TEST(StripeCopies, ANewLeaderKeepsWhatWorkersHoldOfThisPass) {
+  StripeCopies placement(LayoutOf(2, 1, 2), 1, 1);
   placement.Add("a", Holding({0, 3}), 0);
   placement.Add("b", Holding({2, 4}), 0);
   placement.Repair(0);
@@ -209,11 +211,11 @@ TEST(Placement, ANewLeaderKeepsWhatWorkersHoldOfThisPass) {
   EXPECT_TRUE(placement.Ready());
 }
 
-TEST(Placement, ThousandsOfUnequalStripesGiveEqualLoads) {
+TEST(StripeCopies, ThousandsOfUnequalStripesGiveEqualLoads) {
   std::mt19937 random(0);
   std::vector<float> loads(6 * 820);
   for (float& load : loads) load = std::uniform_real_distribution(0.2F, 1.8F)(random);
-  Placement placement(LayoutOf(loads.size(), 6, 8), 0, 1);
+  StripeCopies placement(LayoutOf(loads.size(), 6, 8), 0, 1);
   for (const Address& worker : AddWorkers(placement, 820, loads)) {
     double sum = 0;
     for (const uint32_t stripe : StripesOf(placement, worker)) sum += loads[stripe];
@@ -222,10 +224,10 @@ TEST(Placement, ThousandsOfUnequalStripesGiveEqualLoads) {
   EXPECT_THAT(Copies(placement), Each(1));
 }
 
-TEST(Placement, HeavyStripesGetCopiesFromTheStartButOnlyAThirdMoreInAll) {
+TEST(StripeCopies, HeavyStripesGetCopiesFromTheStartButOnlyAThirdMoreInAll) {
   std::vector<float> loads(600, 1);
   std::fill_n(loads.begin(), 50, 30);
-  Placement placement(LayoutOf(loads.size(), 6, 12), 0, 1);
+  StripeCopies placement(LayoutOf(loads.size(), 6, 12), 0, 1);
   AddWorkers(placement, 100, loads);
   const std::vector<size_t> copies = Copies(placement);
   EXPECT_THAT(std::span(copies).first(50), Each(5));
@@ -233,8 +235,8 @@ TEST(Placement, HeavyStripesGetCopiesFromTheStartButOnlyAThirdMoreInAll) {
   EXPECT_EQ(placement.reloads(), 0);
 }
 
-TEST(Placement, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
-  Placement placement(LayoutOf(4, 1, 2), 0, 1);
+TEST(StripeCopies, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
+  StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 4);
   const auto copies_after = [&](uint64_t window, uint64_t pairs_of_last) {
     for (const Address& worker : workers)
@@ -248,10 +250,10 @@ TEST(Placement, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
   EXPECT_GT(copies_after(2, 60), 1);
 }
 
-TEST(Placement, TheCopiesOfAStragglerDoNotCountAmongThoseThatWerePlanned) {
+TEST(StripeCopies, TheCopiesOfAStragglerDoNotCountAmongThoseThatWerePlanned) {
   Layout layout = LayoutOf(32, 2, 3);
   layout.set_copies(2);
-  Placement placement(layout, 0, 1);
+  StripeCopies placement(layout, 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 32);
   for (const uint64_t window : {0, 1}) {
     for (const Address& worker : workers)
@@ -263,8 +265,8 @@ TEST(Placement, TheCopiesOfAStragglerDoNotCountAmongThoseThatWerePlanned) {
   EXPECT_EQ(placement.reloads(), 2);
 }
 
-TEST(Placement, AWorkerThatIsBusyButEndsNoTileIsAStraggler) {
-  Placement placement(LayoutOf(8, 1, 2), 0, 1);
+TEST(StripeCopies, AWorkerThatIsBusyButEndsNoTileIsAStraggler) {
+  StripeCopies placement(LayoutOf(8, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 8);
   for (const uint32_t window : {0, 1}) {
     for (const Address& worker : workers)
@@ -274,17 +276,17 @@ TEST(Placement, AWorkerThatIsBusyButEndsNoTileIsAStraggler) {
   EXPECT_GT(Copies(placement)[StripesOf(placement, workers.back()).at(0)], 1);
 }
 
-TEST(Placement, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
+TEST(StripeCopies, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
   Layout layout = LayoutOf(32, 2, 3);
   layout.set_copies(2);
-  Placement placement(layout, 0, 1);
+  StripeCopies placement(layout, 0, 1);
   for (const Address& worker : AddWorkers(placement, 32) | std::views::take(8)) placement.Remove(worker);
   placement.Repair(1);
   EXPECT_THAT(Copies(placement), Each(testing::Ge(2)));
 }
 
-TEST(Placement, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
-  Placement placement(LayoutOf(4, 1, 2), 0, 1);
+TEST(StripeCopies, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
+  StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
   placement.Add("full", Holding({0, 1}), 0);
   placement.Add("slow", Holding({2}), 0);
   placement.Add("roomy", Holding({3}), 0);
@@ -295,8 +297,8 @@ TEST(Placement, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
   EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
 }
 
-TEST(Placement, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
-  Placement placement(LayoutOf(5, 1, 3), 0, 1);
+TEST(StripeCopies, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
+  StripeCopies placement(LayoutOf(5, 1, 3), 0, 1);
   for (uint32_t stripe = 0; stripe < 5; ++stripe)
     placement.Add(std::format("w{}", stripe), Holding({stripe}), 0);
   placement.StartLoading(0);
@@ -307,8 +309,8 @@ TEST(Placement, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
   EXPECT_THAT(RelieveAmongIdle(placement, idle, 200), Each(0));
 }
 
-TEST(Placement, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
-  Placement placement(LayoutOf(32, 1, 2), 0, 1);
+TEST(StripeCopies, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
+  StripeCopies placement(LayoutOf(32, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 32);
   const std::set<Address> idle(workers.begin() + 1, workers.end());
   EXPECT_THAT(RelieveAmongIdle(placement, {}, 200), IsEmpty());
@@ -317,8 +319,8 @@ TEST(Placement, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
   EXPECT_THAT(RelieveAmongIdle(placement, idle, 220), IsEmpty());
 }
 
-TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreBusy) {
-  Placement placement(LayoutOf(16, 2, 3), 0, 1);
+TEST(StripeCopies, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreBusy) {
+  StripeCopies placement(LayoutOf(16, 2, 3), 0, 1);
   std::map<Address, double> backlogs;
   for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = 10;
   backlogs["w3"] = 25;
@@ -328,16 +330,16 @@ TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreB
   EXPECT_THAT(Relieve(placement, backlogs, 130), IsEmpty());
 }
 
-TEST(Placement, AWholeQuarterOfSlowHoldersIsRelieved) {
-  Placement placement(LayoutOf(4, 1, 2), 0, 1);
+TEST(StripeCopies, AWholeQuarterOfSlowHoldersIsRelieved) {
+  StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
   const std::map<Address, double> backlogs{{"a", 0}, {"b", 0}, {"c", 0}, {"slow", 100}};
   for (uint32_t stripe = 0; const Address& worker : backlogs | std::views::keys)
     placement.Add(worker, Holding({stripe++}), 0);
   EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(3));
 }
 
-TEST(Placement, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
-  Placement placement(LayoutOf(5, 1, 1), 0, 1);
+TEST(StripeCopies, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
+  StripeCopies placement(LayoutOf(5, 1, 1), 0, 1);
   std::map<Address, double> backlogs;
   for (const auto& [worker, stripe] :
        std::map<Address, uint32_t>{{"a", 0}, {"b", 0}, {"c", 1}, {"d", 2}, {"slow", 3}, {"slower", 4}}) {
@@ -355,11 +357,11 @@ TEST(Placement, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFar
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 1, 2));
 }
 
-TEST(Placement, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHaveHadTheirChance) {
+TEST(StripeCopies, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHaveHadTheirChance) {
   std::vector<float> loads(600, 1);
   loads[7] = 5;
-  Placement placement(LayoutOf(loads.size(), 6, 8), 0, 1);
-  std::map<Address, Placement::Waits> waits;
+  StripeCopies placement(LayoutOf(loads.size(), 6, 8), 0, 1);
+  std::map<Address, StripeCopies::Waits> waits;
   for (const Address& worker : AddWorkers(placement, 100, loads)) waits[worker];
   FinishLoads(placement, 0);
   const std::vector<Address> holders = placement.Holders().at(7);
@@ -374,8 +376,8 @@ TEST(Placement, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHa
   EXPECT_THAT(placement.Relieve(waits, {}, 140), ElementsAre(7));
 }
 
-TEST(Placement, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
-  Placement placement(LayoutOf(9 * 640, 9, 13), 0, 1);
+TEST(StripeCopies, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
+  StripeCopies placement(LayoutOf(9 * 640, 9, 13), 0, 1);
   std::map<Address, double> backlogs;
   for (int place = 0; const Address& worker : AddWorkers(placement, 640))
     backlogs[worker] = ++place < 100 ? 20 : 0;
@@ -388,8 +390,8 @@ TEST(Placement, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
   EXPECT_THAT(Relieve(placement, backlogs, 111), testing::SizeIs(40));
 }
 
-TEST(Placement, ManyBusyHoldersAmongIdleWorkersGetAFewCopiesAndMoreOnlyIfTheyOutlastThoseLoads) {
-  Placement placement(LayoutOf(256, 1, 2), 0, 1);
+TEST(StripeCopies, ManyBusyHoldersAmongIdleWorkersGetAFewCopiesAndMoreOnlyIfTheyOutlastThoseLoads) {
+  StripeCopies placement(LayoutOf(256, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 256);
   FinishLoads(placement, 0);
   EXPECT_THAT(RelieveAmongIdle(placement, {workers.begin() + 100, workers.end()}, 10), testing::SizeIs(16));
@@ -400,10 +402,10 @@ TEST(Placement, ManyBusyHoldersAmongIdleWorkersGetAFewCopiesAndMoreOnlyIfTheyOut
   EXPECT_THAT(RelieveAmongIdle(placement, idle, 56), testing::Not(IsEmpty()));
 }
 
-TEST(Placement, BusyHoldersGetTheTimeThatAllTheirStripesWouldTakeToLoadAndAreNotTheSources) {
+TEST(StripeCopies, BusyHoldersGetTheTimeThatAllTheirStripesWouldTakeToLoadAndAreNotTheSources) {
   Layout layout = LayoutOf(6, 3, 6);
   layout.set_stripe_seconds(5);
-  Placement placement(layout, 0, 1);
+  StripeCopies placement(layout, 0, 1);
   const std::set<Address> idle{"a", "b", "c"};
   for (const Address& worker : idle) placement.Add(worker, Holding({0, 1, 2}), 0);
   for (const char* worker : {"busy", "busier"}) placement.Add(worker, Holding({3, 4, 5}), 0);
@@ -415,8 +417,8 @@ TEST(Placement, BusyHoldersGetTheTimeThatAllTheirStripesWouldTakeToLoadAndAreNot
   for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
 }
 
-TEST(Placement, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
-  Placement placement(LayoutOf(16, 2, 4), 0, 1);
+TEST(StripeCopies, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
+  StripeCopies placement(LayoutOf(16, 2, 4), 0, 1);
   std::map<Address, double> backlogs;
   for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = worker == "w3" ? 40 : 0;
   FinishLoads(placement, 0);
@@ -427,9 +429,9 @@ TEST(Placement, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
   EXPECT_THAT(Relieve(placement, backlogs, 101), testing::Not(IsEmpty()));
 }
 
-TEST(Placement, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
+TEST(StripeCopies, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    Placement placement(LayoutOf(4, 2, 2), 0, seed);
+    StripeCopies placement(LayoutOf(4, 2, 2), 0, seed);
     for (const char* worker : {"a", "b"}) placement.Add(worker, Holding({0, 1}), 0);
     for (const char* worker : {"c", "d"}) placement.Add(worker, Holding({0, 2}), 0);
     placement.Weigh(std::vector<float>{30, 1, 1, 1});
@@ -440,10 +442,10 @@ TEST(Placement, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
   }
 }
 
-TEST(Placement, NeighbouringStripesAndTheirCopiesAreHeldTogether) {
+TEST(StripeCopies, NeighbouringStripesAndTheirCopiesAreHeldTogether) {
   std::vector<float> loads(900, 1);
   std::fill_n(loads.begin(), 90, 9);
-  Placement placement(LayoutOf(loads.size(), 9, 13), 0, 1);
+  StripeCopies placement(LayoutOf(loads.size(), 9, 13), 0, 1);
   placement.Group(CountUpTo(loads.size()));
   AddWorkers(placement, 100, loads);
   const auto holders = placement.Holders();
@@ -457,8 +459,8 @@ TEST(Placement, NeighbouringStripesAndTheirCopiesAreHeldTogether) {
   }
 }
 
-TEST(Placement, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
-  Placement placement(LayoutOf(3, 1, 1), 0, 1);
+TEST(StripeCopies, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
+  StripeCopies placement(LayoutOf(3, 1, 1), 0, 1);
   placement.Add("a", Holding({0}), 0);
   placement.Add("b", Holding({1}), 0);
   placement.Add("slow", Holding({2}), 0);

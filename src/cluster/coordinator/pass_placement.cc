@@ -1,0 +1,125 @@
+#include "cluster/coordinator/pass_placement.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+#include "plan/steps.h"
+
+namespace nearjoin {
+
+PassPlacement::PassPlacement(const Job& job) : job_(job) {
+  for (const auto& [worker, member] : job.roster.members()) {
+    if (member.alive && job.is_given(worker) && member.latest.stripes_name() == job.plan.stripes_name() &&
+        !member.latest.ready_stripes().empty())
+      warm_workers_.insert(worker);
+  }
+}
+
+bool PassPlacement::IsWarm() const {
+  std::set<uint32_t> held;
+  for (const Address& worker : warm_workers_)
+    held.insert(LatestOf(worker).ready_stripes().begin(), LatestOf(worker).ready_stripes().end());
+  return !held.empty() && held.size() == uint64_t{job_.plan.layout().stripes()} * job_.plan.layout().passes();
+}
+
+void PassPlacement::Add(const Address& worker) {
+  if (!copies_) return;
+  const Heartbeat& latest = LatestOf(worker);
+  copies_->Add(worker,
+               latest.stripes_name() == job_.plan.stripes_name() ? latest : Heartbeat::default_instance(),
+               job_.runtime.Now());
+  if (job_.crew.GivesUpStripes(worker)) copies_->Retire(worker);
+}
+
+void PassPlacement::Remove(const Address& worker) {
+  if (copies_) copies_->Remove(worker);
+}
+
+void PassPlacement::Hear(const Address& worker) {
+  if (!copies_) return;
+  const Heartbeat& heartbeat = job_.crew.HeartbeatOf(worker);
+  const bool is_draining = LatestOf(worker).draining();
+  if (is_draining || job_.crew.GivesUpStripes(worker)) copies_->Retire(worker);
+  if (is_draining || heartbeat.stripes_name() != job_.plan.stripes_name()) return;
+  for (const uint32_t stripe : heartbeat.ready_stripes())
+    copies_->NoteReady(worker, stripe, job_.runtime.Now());
+  // Where queries probe, the pairs that a worker scores in a second tell more of its lists than of its speed.
+  if (!job_.plan.has_approx() && job_.plan.spec().match_on().empty())
+    copies_->NoteScored(worker, heartbeat.counters().pairs(), heartbeat.busy_seconds());
+}
+
+bool PassPlacement::CanLoad(const TaskBoard& board) const {
+  const std::optional<uint32_t> finding = FindingToLoad(job_.plan);
+  return !finding || board.IsFinished(*finding);
+}
+
+bool PassPlacement::Place(const TaskBoard& board) {
+  if (!board.pass()) return false;
+  const double now = job_.runtime.Now();
+  const bool begins_pass = !copies_ || copies_->pass() != board.pass();
+  if (begins_pass) {
+    if (copies_) earlier_reloads_ += copies_->reloads();
+    copies_.emplace(job_.plan.layout(), *board.pass(), job_.runtime.Random());
+    next_to_weigh_ = 0;
+    for (const Address& worker : job_.crew.members()) Add(worker);
+  }
+  for (uint32_t step = next_to_weigh_; std::cmp_less(step, job_.plan.steps_size()); ++step) {
+    const auto receipt = board.receipts().find({step, 0});
+    if (receipt == board.receipts().end() || receipt->second.stripe_loads().empty()) continue;
+    copies_->Weigh(receipt->second.stripe_loads());
+    copies_->Group(receipt->second.stripe_order());
+    next_to_weigh_ = step + 1;
+  }
+  if (!copies_->is_loading() && CanLoad(board)) copies_->StartLoading(now);
+  copies_->Repair(now, job_.churn.is_high());
+  return begins_pass;
+}
+
+void PassPlacement::NoteFinished(const Step& step) {
+  if (copies_ && step.has_pass()) copies_->ForgetSpeeds();
+}
+
+void PassPlacement::Relieve(const std::set<Address>& idle) {
+  if (!copies_) return;
+  std::map<Address, StripeCopies::Waits> waits;
+  for (const Address& worker : job_.crew.members()) {
+    const auto& own = job_.crew.HeartbeatOf(worker).waits();
+    waits[worker].insert(own.begin(), own.end());
+  }
+  for (const uint32_t stripe : copies_->Relieve(waits, idle, job_.runtime.Now()))
+    job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
+}
+
+void PassPlacement::FillOrders(const Address& worker, Orders& orders) const {
+  if (copies_) copies_->FillOrders(worker, orders);
+}
+
+void PassPlacement::ClearRoutes(RouteChange& change) {
+  if (!copies_ || std::exchange(routed_pass_, copies_->pass()) == copies_->pass()) return;
+  change.set_begins_pass(true);
+  routed_version_ = routed_readiness_ = std::nullopt;
+}
+
+void PassPlacement::AddRoutes(const RouteTable& table, RouteChange& change) {
+  if (!copies_) return;
+  if (std::exchange(routed_version_, copies_->version()) != copies_->version()) {
+    for (const auto& [stripe, workers] : copies_->Holders()) {
+      if (workers == table.HoldersOf(stripe)) continue;
+      RouteChange::Holders& holders = *change.add_holders();
+      holders.set_stripe(stripe);
+      for (const Address& worker : workers) holders.add_workers(table.NumberOf(worker));
+    }
+  }
+  if (std::exchange(routed_readiness_, copies_->readiness()) == copies_->readiness()) return;
+  std::vector<uint32_t> turned;
+  std::ranges::set_symmetric_difference(table.unready(), copies_->Unready(), std::back_inserter(turned));
+  change.mutable_turned()->Assign(turned.begin(), turned.end());
+}
+
+void PassPlacement::AddTo(Counters& counters) const {
+  if (copies_)
+    counters.set_stripes_reloaded(counters.stripes_reloaded() + earlier_reloads_ + copies_->reloads());
+}
+
+}  // namespace nearjoin
