@@ -11,7 +11,7 @@ from nearjoin._errors import UsageError
 from nearjoin._iceberg import as_output
 from nearjoin._iceberg.places import FOLDER_SUFFIX, IcebergTable
 from nearjoin._inputs import HasSchema, Scan, locate_stored
-from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
+from nearjoin._options import ClientOptions, JoinOptions, Location, Locations, as_k
 from nearjoin._process import run
 from nearjoin._result import Result
 from nearjoin._storage import private_folder
@@ -21,7 +21,7 @@ from nearjoin._storage import private_folder
 def submit(
     queries: Locations | HasSchema | Scan,
     base: Locations | HasSchema | Scan,
-    k: int = 20,
+    k: int | None = None,
     *,
     out: Location | IcebergTable,
     cluster: Location,
@@ -35,7 +35,7 @@ def submit(
     tables = {"queries": queries, "base": base, "exclude": exclude}
     for_iceberg = iceberg.arguments(tables) if (iceberg := as_output(out, options)) else {}
     arguments = locate_stored({**tables, "out": out, "cluster": cluster, **options}) | for_iceberg
-    return str(run(["join", "-k", str(k), "--detach"], arguments)["job_id"])
+    return str(run(["join", *as_k(k), "--detach"], arguments)["job_id"])
 
 
 @checked

@@ -114,6 +114,11 @@ def as_arguments(options: Mapping[str, object]) -> list[str]:
     return arguments
 
 
+def as_k(k: int | None) -> list[str]:
+    """The program must know whether the caller chose it."""
+    return [] if k is None else ["-k", str(k)]
+
+
 def _words(name: str, value: object) -> list[str]:
     if isinstance(value, datetime.timedelta):
         seconds = round(value.total_seconds())

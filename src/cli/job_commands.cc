@@ -167,6 +167,7 @@ void RunJob(JobSettings& settings, Console& console) {
   JobSpec& spec = settings.spec;
   spec.set_single_file(spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
   ValidateSpec(spec);
+  if (!HasThreshold(spec)) spec.clear_k_is_default();  // To name the default then changes nothing.
   settings.cluster.cluster.empty() ? RunInProcess(settings, console) : RunOnCluster(settings, console);
 }
 

@@ -203,11 +203,19 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
 
 void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   spec.set_k(kDefaultK);
+  spec.set_k_is_default(true);
   Group job(command, "Job");
   job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
             *spec.mutable_queries());
   AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
-  job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k);
+  job.Option<uint32_t>(
+         "-k", "N",
+         std::format("Neighbours for each query (default: {}, and fail if a threshold passes more)", kDefaultK),
+         [&spec](uint32_t k) {
+           spec.set_k(k);
+           spec.clear_k_is_default();
+         })
+      ->transform(AtLeastOne());
   job.Option<std::string>(
       "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
       [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });

@@ -182,6 +182,7 @@ void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const s
 // Leaves out what may differ in a retry.
 JobSpec Essence(JobSpec spec) {
   spec.clear_iceberg();
+  spec.clear_k_is_default();
   spec.mutable_tuning();  // An empty one is as good as none.
   for (TableSpec* table : {spec.mutable_queries(), spec.mutable_base()}) {
     if (table->id_column() == "id") table->clear_id_column();  // To name the default changes no row.
@@ -198,6 +199,8 @@ JobSpec Essence(JobSpec spec) {
 }  // namespace
 
 bool IsSameJob(const JobSpec& one, const JobSpec& other) {
+  // A retry may leave out the k that the first job chose. One that adds it may commit where the first cannot.
+  if (one.k_is_default() && !other.k_is_default()) return false;
   return google::protobuf::util::MessageDifferencer::Equals(Essence(WithoutListings(one)),
                                                             Essence(WithoutListings(other)));
 }

@@ -27,7 +27,7 @@ struct Submission {
   size_t other_jobs = 0;                // That are submitted and have not ended.
 };
 
-// Whether two submits may share an id, and the refusal of the second if they may not.
+// Whether a submit and a later one may share an id, and the refusal of the second if they may not.
 bool IsSameJob(const JobSpec& one, const JobSpec& other);
 Error UsedIdError(const std::string& job_id);
 // Bytes that such submits have in common.

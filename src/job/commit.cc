@@ -16,6 +16,7 @@
 #include "job/recorded_attempts.h"
 #include "job/turn.h"
 #include "join/query_sample.h"
+#include "plan/spec.h"
 #include "plan/status.h"
 #include "plan/steps.h"
 #include "store/deadline.h"
@@ -380,7 +381,7 @@ Outcome Failed(JobStatus status, const Failure& failure) {
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status) {
   Outcome outcome;
   Report& report = *status.mutable_report();
-  if (plan.spec().has_min_score() || plan.spec().has_max_distance()) report.set_queries_cut_off(0);
+  if (HasThreshold(plan.spec())) report.set_queries_cut_off(0);
   uint64_t answered = 0;
   uint64_t read = 0;
   uint64_t balance = 0;

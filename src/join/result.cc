@@ -21,6 +21,8 @@
 #include "join/iceberg_columns.h"
 #include "partition/columns.h"
 #include "plan/spec.h"
+#include "plan/status.h"
+#include "table/file/columns.h"
 #include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
@@ -206,11 +208,17 @@ Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& sli
   return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns));
 }
 
-uint64_t QueriesCutOff(const JobSpec& spec, const Block& block) {
-  uint64_t cut_off = 0;
-  for (size_t query = 0; query < block.best.queries(); ++query)
-    cut_off += block.best.offsets[query + 1] - block.best.offsets[query] > spec.k() ? 1 : 0;
-  return cut_off;
+void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt) {
+  for (int64_t query = 0; query < std::ssize(block.best.offsets) - 1; ++query) {
+    if (block.best.offsets[query + 1] - block.best.offsets[query] <= spec.k()) continue;
+    receipt.set_queries_cut_off(receipt.queries_cut_off() + 1);
+    if (!spec.k_is_default() || receipt.has_refusal()) continue;
+    *receipt.mutable_refusal() = ToFailure(
+        Error(ErrorKind::kUsage,
+              std::format("query '{}' has more than {} matches within the threshold, and -k was not given",
+                          table::IdText(*block.queries.batch->column(Rows::kId), query), spec.k()),
+              std::format("set -k to the most matches that a query should get, up to {}", kMaxK)));
+  }
 }
 
 }  // namespace nearjoin

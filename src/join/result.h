@@ -47,7 +47,7 @@ ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, Res
 Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
                  const std::vector<Batch>& carried, const arrow::Schema& schema);
 
-// How many of the block's queries have more than k matches.
-uint64_t QueriesCutOff(const JobSpec& spec, const Block& block);
+// Counts the block's queries that have more than k matches. If nobody chose that k, one refuses the job.
+void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt);
 
 }  // namespace nearjoin

@@ -185,13 +185,21 @@ double ThresholdOf(const JobSpec& spec) {
   return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
 }
 
+bool HasThreshold(const JobSpec& spec) {
+  if (spec.has_min_score() || spec.has_max_distance()) return true;
+  if (spec.where().empty()) return false;
+  const table::Outcome worse = MetricOf(spec) == Metric::kL2 ? table::kGreater : table::kLess;
+  return std::ranges::any_of(table::ClausesOf(*table::ParsePairFilter(spec.where())).of_score,
+                             [&](const table::PairComparison& term) { return !term.outcomes[worse]; });
+}
+
 double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes) {
   const double among_clusters = std::sqrt(lists) / 4 + 4;
   return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::max(among_clusters, likely_probes));
 }
 
 uint32_t NeighboursSought(const JobSpec& spec) {
-  return spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
+  return spec.k() + (HasThreshold(spec) ? 1 : 0);
 }
 
 }  // namespace nearjoin

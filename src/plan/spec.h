@@ -34,8 +34,10 @@ OutputPartition ParsePartition(const std::string& text);
 Metric MetricOf(const JobSpec& spec);
 // The score that the result has for this merit.
 double ReportedScore(const JobSpec& spec, double merit);
-// The lowest merit that the result may hold.
+// The lowest merit that --min-score or --max-distance allows.
 double ThresholdOf(const JobSpec& spec);
+// Whether the job drops rows for a score that is too poor, by an option or by a bound in --where.
+bool HasThreshold(const JobSpec& spec);
 
 // How many lists a query is expected to probe. Only the speed depends on it.
 double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes);

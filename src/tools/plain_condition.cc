@@ -1,8 +1,5 @@
 #include "tools/plain_condition.h"
 
-#include <algorithm>
-#include <cmath>
-
 #include "partition/columns.h"
 #include "plan/condition.h"
 
@@ -38,14 +35,6 @@ std::vector<bool> PlainCondition::Passes(const Batch& queries, const Batch& base
   const auto verdicts = whole_->Evaluate(values, std::ssize(passes));
   for (int64_t pair = 0; pair < verdicts->length(); ++pair) passes[pair] = verdicts->Value(pair);
   return passes;
-}
-
-bool HasThreshold(const JobSpec& job) {
-  if (std::isfinite(ThresholdOf(job))) return true;
-  if (job.where().empty()) return false;
-  const table::Outcome worse = MetricOf(job) == Metric::kL2 ? table::kGreater : table::kLess;
-  return std::ranges::any_of(ClausesOf(*table::ParsePairFilter(job.where())).of_score,
-                             [&](const table::PairComparison& term) { return !term.outcomes[worse]; });
 }
 
 }  // namespace nearjoin::tools

@@ -40,7 +40,4 @@ class PlainCondition {
   std::optional<table::Filter> whole_;
 };
 
-// Whether the job drops rows for a score that is too poor.
-bool HasThreshold(const JobSpec& job);
-
 }  // namespace nearjoin::tools

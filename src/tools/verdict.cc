@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "plan/spec.h"
 
 namespace nearjoin::tools {
 namespace {

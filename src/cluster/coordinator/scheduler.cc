@@ -198,6 +198,8 @@ void Scheduler::Blame(const Address& worker, const Error& error) {
 }
 
 void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
+  // Such a task never counts as done, so a later leader learns the same.
+  if (finished.receipt().has_refusal()) return Fail(finished.receipt().refusal());
   const TaskId task = TaskId::Of(finished.receipt().task());
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);

@@ -169,7 +169,7 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const F
       }
     }
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
-    yield.receipt.set_queries_cut_off(QueriesCutOff(plan.spec(), block));
+    NoteCutOffs(plan.spec(), block, yield.receipt);
     if (findings.probing) ClearDoubts(plan, *findings.probing, block, yield.receipt);
   }
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
