@@ -95,6 +95,7 @@ class Matches {
   std::vector<double> margins;  // The least with which each match's cap reaches the floor.
   // These are the final floors. The first round ends with the same, or with slightly lower ones.
   std::vector<double> floors;
+  std::vector<uint32_t> own_lists;
 
  private:
   Ragged<Rating> Rate(const Router& router, const Ragged<uint32_t>& rated, Pool& pool) const {
@@ -112,6 +113,7 @@ class Matches {
     rows_.push_back(truth.rows.empty() ? query : truth.rows[query]);
     lists.Append(truth.lists[query]);
     floors.push_back(truth.floors[query]);
+    if (!truth.own_lists.empty()) own_lists.push_back(truth.own_lists[rows_.back()]);
     if (truth.twin_lists.size() > 0) twin_lists.Append(truth.twin_lists[query]);
     if (truth.guesses.size() == 0) return;
     for (const Guess& guess : truth.guesses[query]) {
@@ -170,7 +172,9 @@ class Trial {
   // `vectors` are those of the queries from `start` on. Returns how many of them it has tried.
   size_t TrySome(const Router& router, const Matrix& vectors, size_t start, const ProbeRule& rule,
                  Pool& pool) {
-    const FirstRound first = router.Probe(vectors, rule, pool, kRoom);
+    FirstRound first = router.Probe(vectors, rule, pool, kRoom);
+    if (!sample_.own_lists.empty())
+      first.AddOwnLists(std::span(sample_.own_lists).subspan(start), sample_.twin_lists.size() > 0);
     const size_t count = first.lists.size();
     const size_t most_nearest = DivideUp(4 * kRoom, sample_.lists.size());
     outlooks.insert(outlooks.end(), first.outlooks.begin(), first.outlooks.end());

@@ -20,6 +20,9 @@ struct Truth {
   Ragged<uint32_t> twin_lists;  // If rows spill.
   Ragged<Guess> guesses;        // If the lists are to be sieved.
   std::vector<double> floors;   // As Router::ProbeFurther takes them.
+  // Optional, as in `queries`. They are probed besides. Calibrate takes none, so that its rule serves the
+  // rows that are no copies.
+  std::vector<uint32_t> own_lists;
   double sought_share = 0;      // k over the base's rows.
   size_t exact_queries = 0;     // Further ones that have a match, and meet every row under any rule.
 

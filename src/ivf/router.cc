@@ -31,6 +31,22 @@ double Product(const T* query, const auto* other, uint32_t dims) {
 
 }  // namespace
 
+void FirstRound::AddOwnLists(std::span<const uint32_t> own_lists, bool spills) {
+  Ragged<uint32_t> more;
+  more.values.reserve(lists.values.size() + lists.size());
+  for (size_t query = 0; query < lists.size(); ++query) {
+    more.Append(lists[query]);
+    const auto place = std::ranges::find(lists[query], own_lists[query]) - lists[query].begin();
+    if (place == std::ssize(lists[query])) {
+      more.values.push_back(own_lists[query]);
+      ++more.offsets.back();
+    }
+    const auto first = more.values.begin() + more.offsets[query];
+    if (spills) std::rotate(first, first + place, first + place + 1);
+  }
+  lists = std::move(more);
+}
+
 // All lists, as one query sees them.
 struct Router::View {
   uint32_t query;
@@ -323,16 +339,20 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
         const Outlook& outlook = first.outlooks[view.query];
         const double floor = floors[view.query];
         const double reach = ReachUnder(rule, outlook.NextReach(floor, metric_));
-        const size_t probed = first.lists[view.query].size();
+        // The first round had the first ranks, and perhaps the own list from further down.
+        std::vector met(first.lists[view.query].begin(), first.lists[view.query].end());
+        std::ranges::sort(met);
+        const auto is_met = [&](uint32_t list) { return std::ranges::binary_search(met, list); };
+        const size_t probed = met.size() - (is_met(view.ranking[met.size() - 1]) ? 0 : 1);
         size_t rank = probed;
         for (; rank < view.ranking.size(); ++rank) {
           if (!(outlook.ReachOf(view.ExcessOf(view.ranking[rank]), floor, metric_) <= reach)) break;
-          lists.push_back(view.ranking[rank]);
+          if (!is_met(view.ranking[rank])) lists.push_back(view.ranking[rank]);
         }
         if (!IsStray(outlook, floor, rule)) return;
         const Haul haul{probed, rule.strays().sampled_rows(), outlook.FarnessOf(floor, metric_)};
-        std::ranges::copy(ListsOfStray(view, rank, haul, rule.strays().missed_share()),
-                          std::back_inserter(lists));
+        std::ranges::remove_copy_if(ListsOfStray(view, rank, haul, rule.strays().missed_share()),
+                                    std::back_inserter(lists), is_met);
       },
       room);
 }

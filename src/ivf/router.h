@@ -9,6 +9,9 @@
 // the excess is taken as a share of the nearest list's cost. The second round goes by reach; see Outlook.
 //
 // A rule with `nprobe` has one round, and needs a weight of 0.
+//
+// The list that holds a query's copies may come anywhere in that order, so AddOwnLists puts it in the first
+// round.
 #pragma once
 
 #include <cstdint>
@@ -29,7 +32,11 @@ namespace nearjoin::ivf {
 
 // What Router::Probe chose, by query.
 struct FirstRound {
-  Ragged<uint32_t> lists;  // Nearest first.
+  // Gives each query its own list, unless it has that. A spilled row counts in the list that is probed first,
+  // so then the own list leads.
+  void AddOwnLists(std::span<const uint32_t> own_lists, bool spills);
+
+  Ragged<uint32_t> lists;  // Nearest first, but for the own list.
   std::vector<Outlook> outlooks;
 };
 

@@ -226,7 +226,7 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
                findings.probing->mean_probes() * size <= MostProbes(plan)) {
       const auto first =
-          findings.router->Probe(block.queries.vectors(), findings.probing->rule(), pool, MostProbes(plan));
+          FirstLists(plan, findings, block.queries, OwnListsOf(plan, findings, block.queries, pool), pool);
       if (first.lists.size() == size && first.lists.values.size() <= MostProbes(plan))
         block.bearings = block.bearings.WithFirstRound(first);
     }

@@ -10,6 +10,7 @@
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
 #include "kernel/search.h"
+#include "partition/assignment.h"
 #include "partition/large_keys.h"
 #include "plan/shortcuts.h"
 #include "plan/spec.h"
@@ -236,11 +237,10 @@ class Probed final : public Itinerary {
         partition_(std::move(journey.partition)),
         queries_(std::move(journey.queries)),
         may_probe_(WhichQueriesProbe(journey.plan, queries_)),
+        own_lists_(OwnListsOf(plan_, findings_, queries_, pool)),
         bearings_(std::move(journey.bearings)) {
     auto first = bearings_.first_round();
-    first_ = first ? *std::move(first)
-                   : findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool,
-                                             MostProbes(plan_));
+    first_ = first ? *std::move(first) : FirstLists(plan_, findings_, queries_, own_lists_, pool);
     queries_.batch = queries_.batch->Slice(0, static_cast<int64_t>(first_.lists.size()));
     bearings_ = bearings_.Slice(0, queries_.size());
     if (journey.step.kind() == Step::SCORE) {
@@ -278,6 +278,7 @@ class Probed final : public Itinerary {
   }
 
   size_t TakenOf(size_t /*all*/) const override { return queries_.size(); }
+  std::span<const uint32_t> own_lists() const override { return own_lists_; }
 
  private:
   Round RoundOfUnprobed() const {
@@ -300,6 +301,7 @@ class Probed final : public Itinerary {
   std::shared_ptr<const Partition> partition_;
   Rows queries_;
   std::vector<bool> may_probe_;
+  std::vector<uint32_t> own_lists_;
   Bearings bearings_;
   ivf::FirstRound first_;
   std::vector<Stage> stages_;
@@ -373,6 +375,23 @@ std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries) {
     if (ivf::HasNoDirection(vectors.Slice(query, 1), metric)) probes[query] = false;
   }
   return probes;
+}
+
+ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Rows& queries,
+                           std::span<const uint32_t> own_lists, Pool& pool) {
+  ivf::FirstRound first =
+      findings.router->Probe(queries.vectors(), findings.probing->rule(), pool, MostProbes(plan));
+  const size_t nearest = first.lists.values.size();
+  first.AddOwnLists(own_lists, findings.spiller != nullptr);
+  NoteShortcut("own list", first.lists.values.size() > nearest);
+  return first;
+}
+
+std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries, Pool& pool) {
+  if (!plan.layout().groups_queries()) return OwnLists(plan, queries.vectors(), findings, pool);
+  std::vector<uint32_t> lists(queries.size());
+  std::ranges::transform(KeysOf(*queries.batch), lists.begin(), ListOfKey);
+  return lists;
 }
 
 bool MayRunShort(const Plan& plan) { return RulesOutRows(plan) || plan.approx().index().has_drifted(); }

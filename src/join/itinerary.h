@@ -57,6 +57,8 @@ class Itinerary {
   virtual Round RestOfRound(size_t /*rest*/, const Floors& /*floors*/, Pool& /*pool*/) const { return {}; }
   // How many of the journey's first queries it takes along.
   virtual size_t TakenOf(size_t all) const { return all; }
+  // Of those queries, if they probe.
+  virtual std::span<const uint32_t> own_lists() const { return {}; }
 };
 
 // All that an itinerary is made from.
@@ -71,6 +73,12 @@ struct Journey {
 
 // In a plan for APPROX. A query with a small --match-on key, or with no direction, meets every row instead.
 std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries);
+
+// The lists of APPROX's first round, which include each query's own. They end where there is no room for more.
+ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Rows& queries,
+                           std::span<const uint32_t> own_lists, Pool& pool);
+// The queries have their keys.
+std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries, Pool& pool);
 
 // Whether the job's options, or an index's old counts, may leave a query with fewer than k allowed rows in
 // the lists of --nprobe. It then needs a last round, which a calibrated rule always has.

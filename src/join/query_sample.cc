@@ -14,6 +14,7 @@
 #include "join/itinerary.h"
 #include "join/score_bounds.h"
 #include "join/stripe.h"
+#include "partition/assignment.h"
 #include "partition/small_batch.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
@@ -177,8 +178,9 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
       {keys.begin(), keys.end()});
 }
 
-Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answers, Pool& pool,
+Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool,
                   Recall& recall) {
+  const StoredLists& stored = findings.trained->stored();
   const JobSpec& spec = plan.spec();
   const Metric metric = MetricOf(spec);
   std::vector<uint32_t> seen;
@@ -201,6 +203,7 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
   recall = FullRecall();
   Answered measuring(plan, answers, held_out);
   measuring.truth.exact_queries = exact_queries;
+  measuring.truth.own_lists = OwnLists(plan, measuring.truth.queries, findings, pool);
   if (spec.nprobe() > 0) {
     rule.set_nprobe(spec.nprobe());
   } else {

@@ -26,7 +26,7 @@ Batch AnswersOf(const Plan& plan, const Block& block);
 
 // Finds the rule from most of the answers, and measures its recall on the others. There is no rule,
 // and the join is exact, where probing would save nothing or the answers cannot vouch for the recall.
-Probing Calibrate(const Plan& plan, const StoredLists& lists, const Batch& answers, Pool& pool,
+Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool,
                   Recall& recall);
 
 // The answers cannot tell which queries will run short, and so meet every row. A finished block reports those

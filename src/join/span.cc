@@ -108,7 +108,9 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
 
 TileInput Span::TileFor(const Party& party) const {
   TileInput tile = TileOf(party, queries_, floors_);
-  if (margin_) tile.floors.set_margin(*margin_);
+  if (!margin_) return tile;
+  tile.floors.set_margin(*margin_);
+  for (const uint32_t query : party.Members(size())) tile.floors.add_own_lists(itinerary_->own_lists()[query]);
   return tile;
 }
 
@@ -130,6 +132,7 @@ TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) 
   if (floors.has_margin()) tile.floors.set_margin(floors.margin());
   for (const uint32_t query : members) {
     tile.floors.add_merits(floors.merits(static_cast<int>(query)));
+    if (!floors.own_lists().empty()) tile.floors.add_own_lists(floors.own_lists(static_cast<int>(query)));
     if (!floors.id_keys().empty()) tile.floors.add_id_keys(floors.id_keys(static_cast<int>(query)));
   }
   return tile;

@@ -229,6 +229,7 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
                 .memo = tile.memo};
   if (tile.probes.size() > 0) search.probes = {tile.probes.offsets, tile.probes.values};
   if (tile.floors.has_margin() && tile.probes.size() > 0) search.margin = tile.floors.margin();
+  search.own_lists = tile.floors.own_lists();
   const RowFilter filter(spec, queries, ids_, differ_keys_);
   if (filter.may_exclude()) {
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };

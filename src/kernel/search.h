@@ -78,9 +78,11 @@ struct Search {
   std::span<const double> floors;  // Optional, by query: merits strictly below are not wanted.
   Probes probes;                   // Optional: without, every query meets every row.
   // Optional, with probes and centroids: the search sieves. Each merit then counts as no more than the pair's
-  // cap, which lies so many deviations above what their signs suggest. A cap depends only on the two vectors
-  // and the centroids, so the best of several searches are still the best of all.
+  // cap, which lies so many deviations above what their signs suggest. A cap depends only on the two vectors,
+  // the centroids and the own list, so the best of several searches are still the best of all.
   std::optional<float> margin;
+  // Optional, by query. In that list no cap lowers the merit of a row that equals the query.
+  std::span<const uint32_t> own_lists;
   std::function<bool(uint32_t query, uint32_t row)>
       excluded;  // Optional; safe on any thread. It may exclude any number of rows.
   // Optional: hears of rows that `excluded` will soon be asked about, so that it can fetch what it needs.

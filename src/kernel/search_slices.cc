@@ -10,6 +10,7 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
   slice.queries = search.queries.Slice(first, count);
   slice.memo = nullptr;
   if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
+  if (!search.own_lists.empty()) slice.own_lists = search.own_lists.subspan(first, count);
   if (!search.probes.offsets.empty()) slice.probes.offsets = search.probes.offsets.subspan(first, count + 1);
   if (search.excluded) {
     slice.excluded = [&search, first](uint32_t query, uint32_t row) {

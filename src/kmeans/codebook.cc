@@ -10,8 +10,8 @@ void Codebook::Pack(const PickedRows& centres) {
   panel = Panel(points);
 }
 
-void Codebook::Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among) const {
-  panel.Nearest(rows, frame, DivideUp(among, Panel::kGroup), nearest);
+void Codebook::Nearest(const PickedRows& rows, std::span<uint32_t> nearest) const {
+  panel.Nearest(rows, frame, nearest);
 }
 
 }  // namespace nearjoin::kmeans

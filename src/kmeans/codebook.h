@@ -16,8 +16,8 @@ struct Codebook {
   // Sets the panel, in the present frame.
   void Pack(const PickedRows& centres);
 
-  // For each row, its nearest centre's place in the selection. Only about the first `among` compete.
-  void Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among = UINT32_MAX) const;
+  // For each row, its nearest centre's place in the selection.
+  void Nearest(const PickedRows& rows, std::span<uint32_t> nearest) const;
 
   Frame frame;
   Panel panel;

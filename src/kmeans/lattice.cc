@@ -347,15 +347,16 @@ void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheap
 }
 
 // A few rows at a time, so that the next ones arrive from memory during the multiply.
-void NearestToRows(const Panel& panel, size_t width, const PickedRows& rows, const Frame& frame,
+void NearestToRows(const Panel& panel, const PickedRows& rows, const Frame& frame,
                    std::span<uint32_t> nearest) {
+  const size_t width = panel.padded_size();
   Placer placer(rows, frame);
   Points points(kRowsAhead, rows.matrix.dims);
   hwy::AlignedVector<int32_t> costs(points.size() * width);
   for (size_t first = 0; first < rows.size(); first += points.size()) {
     const size_t count = std::min(points.size(), rows.size() - first);
     for (size_t i = 0; i < count; ++i) placer.Place(first + i, points, i);
-    panel.FirstCosts(points, 0, count, width, costs.data());
+    panel.Costs(points, 0, count, costs.data());
     FirstCheapest(costs.data(), width, nearest.subspan(first, count));
   }
 }
@@ -457,7 +458,8 @@ double Panel::DistanceOf(double cost, const Points& points, size_t point) const 
   return cost + std::ldexp(points.SquaredLength(point), std::min(doublings, 31) - 1);
 }
 
-void Panel::FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const {
+void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
+  const size_t width = padded_size();
   HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), std::span(biases_).first(width), points, first, count,
                                    costs);
   for (size_t i = 0; i < count; ++i) Finish(points.halvings[first + i], 0, width, costs + i * width);
@@ -489,9 +491,9 @@ void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> near
   }
 }
 
-void Panel::Nearest(const PickedRows& rows, const Frame& frame, size_t groups,
+void Panel::Nearest(const PickedRows& rows, const Frame& frame,
                     std::span<uint32_t> nearest) const {
-  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, std::min(groups, padded_size() / kGroup) * kGroup, rows, frame,
+  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, rows, frame,
                                       nearest);
 }
 

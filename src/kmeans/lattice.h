@@ -108,20 +108,15 @@ class Panel {
   // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias minus
   // their product, as if neither had been halved, and then halved by HalvingsOfCosts. Centres that lie over
   // twice as far out as the point and the frame may all cost alike. Padding costs the most.
-  void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
-    FirstCosts(points, first, count, padded_size(), costs);
-  }
+  void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const;
 
   // Writes one group of the costs that Costs(points, 0, ...) would, for some of the points.
   void GroupCosts(const Points& points, std::span<const uint32_t> some, size_t group, int32_t* costs) const;
 
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
   void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
-  // The same for rows that are not yet placed, and among the first `groups` groups of centres.
-  void Nearest(const PickedRows& rows, const Frame& frame, size_t groups, std::span<uint32_t> nearest) const;
-
-  // As Costs, but for the first `width` centres, which are whole groups.
-  void FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const;
+  // The same for rows that are not yet placed.
+  void Nearest(const PickedRows& rows, const Frame& frame, std::span<uint32_t> nearest) const;
 
  private:
   // Stretches and pads a point's costs, for the centres from `begin` to `end`.

@@ -39,10 +39,6 @@ void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, P
   Descend(rows, {leaf_of_row}, pool);
 }
 
-void CentroidTree::AssignRoughly(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const {
-  Descend(rows, {.leaf_of_row = leaf_of_row, .most_choices = kMostChildren}, pool);
-}
-
 void CentroidTree::Descend(const Matrix& rows, const Descent& descent, Pool& pool) const {
   // Enough rows for each node to meet many at once, and few enough to stay in the cache between levels.
   const size_t grain =
@@ -55,7 +51,7 @@ void CentroidTree::Descend(const Matrix& rows, const Descent& descent, Pool& poo
 }
 
 void CentroidTree::Descend(uint32_t centre, const kmeans::PickedRows& rows, const Descent& descent) const {
-  const auto& [leaf_of_row, node_of_row, most_choices] = descent;
+  const auto& [leaf_of_row, node_of_row] = descent;
   if (centre < leaves()) {
     for (const uint32_t row : rows.rows) leaf_of_row[row] = centre;
     return;
@@ -64,12 +60,12 @@ void CentroidTree::Descend(uint32_t centre, const kmeans::PickedRows& rows, cons
   const auto& children = node.children();
   std::vector<uint32_t> nearest(rows.size());
   if (const kmeans::Codebook& kept = codebooks_[centre - leaves()]; kept.panel.size() > 0) {
-    kept.Nearest(rows, nearest, most_choices);
+    kept.Nearest(rows, nearest);
   } else {
     kmeans::Codebook passing;
     passing.frame = packed_bytes_ > 0 ? kept.frame : kmeans::Frame::Around(ChildrenOf(centre - leaves()));
     passing.Pack(ChildrenOf(centre - leaves()));
-    passing.Nearest(rows, nearest, most_choices);
+    passing.Nearest(rows, nearest);
   }
   if (!node_of_row.empty()) {
     for (const uint32_t row : rows.rows) node_of_row[row] = centre - leaves();

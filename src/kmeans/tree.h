@@ -74,15 +74,11 @@ class CentroidTree {
   // Writes the leaf of each row, found by descending the tree. Equal rows get the same leaf.
   void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
 
-  // The same with little of what Refine added: quicker, and good enough to put near rows together.
-  void AssignRoughly(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
-
  private:
   // What a descent is to find.
   struct Descent {
     std::span<uint32_t> leaf_of_row;
     std::span<uint32_t> node_of_row;  // The last on each row's way, if it is not empty.
-    size_t most_choices = UINT32_MAX;
   };
 
   bool HasOnlyLeaves(const StoredTree::Node& node) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "ivf/sizing.h"
 #include "partition/match_keys.h"
@@ -35,20 +36,47 @@ bool SpillsWith(const Plan& plan, uint32_t lists, double rivals) {
                            plan.spec().recall());
 }
 
+template <typename T>
+std::vector<T> ValuesAs(const Matrix& vectors) {
+  static constexpr double kMost = std::numeric_limits<T>::max();
+  std::vector<T> values(vectors.rows * vectors.dims);
+  vectors.Visit([&](const auto* stored) {
+    std::transform(stored, stored + values.size(), values.begin(),
+                   [](double value) { return static_cast<T>(std::clamp(value, -kMost, kMost)); });
+  });
+  return values;
+}
+
 }  // namespace
 
+std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings, Pool& pool) {
+  const bool is_double = (IndexOf(plan) != nullptr ? IndexOf(plan)->table() : plan.base()).is_double();
+  std::vector<uint32_t> lists(vectors.rows);
+  if (vectors.is_double == is_double || !plan.has_approx()) {
+    if (findings.spiller) return findings.spiller->Assign(vectors, pool).firsts;
+    findings.tree->Assign(vectors, lists, pool);
+    return lists;
+  }
+  // The two types round differently on the way to a list. A vector that this cast changes has no equal row.
+  const size_t step = DivideUp(4 * kMiB, std::max<size_t>(vectors.row_bytes(), 1));
+  for (size_t first = 0; first < vectors.rows; first += step) {
+    const Matrix some = vectors.Slice(first, std::min(step, vectors.rows - first));
+    const auto assign = [&](const auto& values) {
+      return OwnLists(plan, {values.data(), some.rows, some.dims, is_double}, findings, pool);
+    };
+    std::ranges::copy(is_double ? assign(ValuesAs<double>(some)) : assign(ValuesAs<float>(some)), &lists[first]);
+  }
+  return lists;
+}
+
 Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
-                   Precision precision, Pool& pool) {
+                   Pool& pool) {
   std::vector<uint32_t> lists(rows.size());
   if (ListsAreKeys(plan)) {
     const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
-  } else if (findings.spiller) {
-    lists = findings.spiller->Assign(rows.vectors(), pool).firsts;
-  } else if (precision == Precision::kRough) {
-    findings.tree->AssignRoughly(rows.vectors(), lists, pool);
   } else {
-    findings.tree->Assign(rows.vectors(), lists, pool);
+    lists = OwnLists(plan, rows.vectors(), findings, pool);
   }
   const auto positions = rows.positions();
   std::vector<uint64_t> keys(rows.size());
@@ -58,7 +86,7 @@ Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, c
 
 Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findings, Pool& pool) {
   if (!findings.spiller)
-    return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), findings, Precision::kBest, pool);
+    return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), findings, pool);
   const auto [firsts, seconds] = findings.spiller->Assign(rows.vectors(), pool);
   const auto positions = rows.positions();
   std::vector<uint64_t> keys(rows.size());

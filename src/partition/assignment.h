@@ -9,12 +9,13 @@
 
 namespace nearjoin {
 
-// The list of a query that will probe only decides which queries travel together, so a rough one will do.
-enum class Precision { kBest, kRough };
+// The own list of each vector: the one that has any equal row of the base, whatever their types. If rows
+// spill, it is the first of their two.
+std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings, Pool& pool);
 
 // Returns the rows with one more column, which holds the ListKey of each.
 Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
-                   Precision precision, Pool& pool);
+                   Pool& pool);
 
 // The same for rows of the base. If they spill and are exchanged, each comes twice.
 Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findings, Pool& pool);

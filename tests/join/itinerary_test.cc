@@ -24,7 +24,9 @@ TEST(Itinerary, SendsAShortQueryEverywhereEvenInAPlainJoin) {
   const auto probing = std::make_shared<Probing>();
   probing->mutable_rule()->mutable_limits()->resize(lists.spreads_size(), 0);
   probing->mutable_rule()->set_reach(0.1);
-  const Findings findings{.probing = probing, .router = std::make_shared<ivf::Router>(lists, Metric::kL2, 0)};
+  const Findings findings{.tree = std::make_shared<CentroidTree>(lists.tree(), pool),
+                          .probing = probing,
+                          .router = std::make_shared<ivf::Router>(lists, Metric::kL2, 0)};
   Plan plan;
   plan.mutable_spec()->set_metric(JobSpec::L2);
   plan.mutable_approx()->set_lists(lists.spreads_size());

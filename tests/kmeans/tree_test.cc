@@ -106,20 +106,6 @@ TEST(CentroidTree, RefiningBringsRowsToTheirNearestLeaf) {
   EXPECT_GT(share_at_nearest(400), 0.995);
 }
 
-TEST(CentroidTree, AssignsMostRowsAlikeRoughly) {
-  const Data data = Clustered(8000, 10, 1, 1);
-  Pool pool(2);
-  auto tree = CentroidTree::Train(data.matrix(), 400, false, 1, pool);
-  tree.Refine(data.matrix(), 400, pool);
-  const auto best = LeavesOf(tree, data.matrix(), pool);
-  std::vector<uint32_t> rough(best.size());
-  tree.AssignRoughly(data.matrix(), rough, pool);
-  size_t alike = 0;
-  for (size_t row = 0; row < best.size(); ++row) alike += rough[row] == best[row] ? 1 : 0;
-  EXPECT_GT(alike, 0.95 * best.size());
-  EXPECT_LT(alike, best.size());
-}
-
 TEST(CentroidTree, BalancesAtAnyScaleOffsetAndTightness) {
   for (const double scale : {1e-149, 1.0, 1e140}) {
     for (const double spread : {1.0, 1e-2, 1e-7}) {

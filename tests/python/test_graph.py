@@ -23,6 +23,17 @@ def test_groups_follow_chains(options):
     assert groups.to_pydict() == {"id": [0, 2, 4, 3, 5], "group": [0, 0, 0, 3, 3]}
 
 
+@pytest.mark.parametrize("threshold", [{"max_distance": 1}, {"where": "score <= 1"}])
+def test_no_group_is_split_in_silence(caplog, threshold):
+    copies = np.ones((22, 1))
+    with pytest.raises(nearjoin.UsageError, match="and k was not given"):
+        nearjoin.join(copies, copies, metric="l2", **threshold)
+    nearjoin.join(copies, copies, k=22, metric="l2", **threshold).groups()
+    assert "cut off" not in caplog.text
+    nearjoin.join(copies, copies, k=20, metric="l2", **threshold).groups()
+    assert "22 queries were cut off" in caplog.text
+
+
 def test_groups_of_new_rows_and_old_ones():
     rows = make_table(POINTS, id=list("fedcba"))
     groups = nearjoin.join(rows.slice(4), rows, **NEAR).groups()

@@ -59,7 +59,7 @@ ArrayPtr Column(std::span<const Row> rows, const auto& value_of) {
   return Unwrap(builder.Finish());
 }
 
-ArrayPtr VectorColumn(const Inputs& inputs, std::span<const Row> rows) {
+ArrayPtr VectorColumn(const Inputs& inputs, std::span<const Row> rows, bool is_widened) {
   const TableSpec& spec = inputs.spec.base();
   const auto stored = [&](const Row& row) {
     std::vector<double> vector = row.vector;
@@ -75,7 +75,7 @@ ArrayPtr VectorColumn(const Inputs& inputs, std::span<const Row> rows) {
     Check(lists.Append());
     Check(values->AppendValues(stored(row)));
   }
-  const auto type = inputs.options.contains("float64") ? arrow::float64() : arrow::float32();
+  const auto type = is_widened || inputs.options.contains("float64") ? arrow::float64() : arrow::float32();
   return Unwrap(arrow::compute::Cast(*Unwrap(lists.Finish()), arrow::list(type)));
 }
 
@@ -152,14 +152,14 @@ Inputs DrawInputs(Dice& dice) {
   return inputs;
 }
 
-Files Encode(Dice& dice, const Inputs& inputs, const std::vector<Row>& all) {
+Files Encode(Dice& dice, const Inputs& inputs, const std::vector<Row>& all, bool is_widened) {
   Files files(dice.Int(1, 5));
   const int group_rows = dice.Pick({50, 200, 10'000});
   for (size_t file = 0; file < files.size(); ++file) {
     const std::span rows(all.begin() + all.size() * file / files.size(),
                          all.begin() + all.size() * (file + 1) / files.size());
     files[file] = ParquetOf({{"id", IdColumn(inputs, rows)},
-                             {"vector", VectorColumn(inputs, rows)},
+                             {"vector", VectorColumn(inputs, rows, is_widened)},
                              {"tag", Column<arrow::Int64Builder>(rows, &Row::tag)},
                              {"key", Column<arrow::Int64Builder>(rows, &Row::key)},
                              {"family", Column<arrow::Int64Builder>(rows, &Row::family)},

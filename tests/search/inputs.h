@@ -36,8 +36,8 @@ struct Inputs {
 // The queries have no bounds yet.
 Inputs DrawInputs(Dice& dice);
 
-// Cuts the rows into a few Parquet files.
-Files Encode(Dice& dice, const Inputs& inputs, const std::vector<Row>& rows);
+// Cuts the rows into a few Parquet files. Widened, a list of float32 is stored as float64.
+Files Encode(Dice& dice, const Inputs& inputs, const std::vector<Row>& rows, bool is_widened);
 
 // The base as it was some nights ago. Since then, rows have come, gone, and moved to other files.
 std::vector<Row> DrawEarlierBase(Dice& dice, std::vector<Row> base);

@@ -54,13 +54,18 @@ struct Truth {
     return match;
   }
 
-  std::vector<Match> Best(size_t count) const {
-    std::vector<Match> best;
+  std::vector<brute_force::Scored> BestPairs(size_t count) const {
+    std::vector<brute_force::Scored> best;
     std::set<int64_t> groups;
     for (auto pair = ranking.begin(); pair != ranking.end() && best.size() < count; ++pair) {
-      if (Allows(*pair) && IsFirstOfGroup(*pair, groups))
-        best.push_back(MatchOf(*pair, std::ssize(best) + 1));
+      if (Allows(*pair) && IsFirstOfGroup(*pair, groups)) best.push_back(*pair);
     }
+    return best;
+  }
+
+  std::vector<Match> Best(size_t count) const {
+    std::vector<Match> best;
+    for (const brute_force::Scored& pair : BestPairs(count)) best.push_back(MatchOf(pair, std::ssize(best) + 1));
     return best;
   }
 
@@ -68,6 +73,16 @@ struct Truth {
     const bool is_zero = std::ranges::all_of(query.vector, [](double value) { return value == 0; });
     return spec.nprobe() >= spec.lists() || (is_zero && !IsDistance(spec)) ||
            (!spec.match_on().empty() && std::ranges::count(inputs.base, query.key, &Row::key) < spec.lists());
+  }
+
+  // A copy ranks higher than by brute force if better rows are missed.
+  void RequireCopies(Matches found) const {
+    for (const brute_force::Scored& pair : BestPairs(spec.k())) {
+      if (inputs.base[pair.row].vector != query.vector) continue;
+      const auto next = std::ranges::find_if(found, [&](const Match& match) { return match == MatchOf(pair, *match.rank); });
+      Expect(next != found.end(), "each copy of itself that an exact join gives it", query);
+      found = {next + 1, found.end()};
+    }
   }
 
   void RequireTrueMatches(Matches found) const {
@@ -118,12 +133,13 @@ void Judge(const Inputs& inputs, const Rankings& rankings, const Join& join, con
       RequireEqual(found, best, "brute force");
     } else {
       truth.RequireTrueMatches(found);
+      truth.RequireCopies(found);
       Expect(join.drops_worse_scores ? found.size() <= best.size() : found.size() == best.size(),
              "k rows, or all its matches", query);
     }
   }
   if (judged != result.rows.size()) throw std::runtime_error("the result has rows of no query");
-  if (is_exact && result.report.has_queries_cut_off() && result.report.queries_cut_off() != cut_off)
+  if (is_exact && join.drops_worse_scores && result.report.queries_cut_off() != cut_off)
     throw std::runtime_error(std::format("{} queries are cut off, but the report says {}", cut_off,
                                          result.report.queries_cut_off()));
 }

@@ -64,6 +64,7 @@ std::vector<Shortcut> Shortcuts() {
           {"equal queries", kExact, {"--match-on", "--where"}},
           {"sketches", kExact, {"--match-on"}},
           {"second round", kApprox, {"--nprobe"}},
+          {"own list", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
           {"index", kBoth, {"--match-on", "--invalid"}},

@@ -1,5 +1,6 @@
 #include "search/trial.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
 #include "kernel/target.h"
@@ -21,8 +22,8 @@ class Trial {
       if (!rankings_[query.tag].empty() && dice_.Chance(0.95))
         query.bound = DrawScore(dice_, rankings_[query.tag]);
     }
-    queries_ = Encode(dice_, inputs_, inputs_.queries);
-    bases_ = {Encode(dice_, inputs_, inputs_.base)};
+    queries_ = Encode(dice_, inputs_, inputs_.queries, /*is_widened=*/seed % 3 == 1);
+    bases_ = {EncodeBase(inputs_.base)};
     inputs_.spec.set_lists(dice_.Pick({4, 12, 12, 30, 30, 100, 300}));
     inputs_.spec.set_seed(dice_.Next());
     inputs_.spec.mutable_tuning()->set_branches(dice_.Chance(0.25) ? 3 : 0);
@@ -47,6 +48,10 @@ class Trial {
   }
 
  private:
+  Files EncodeBase(const std::vector<Row>& rows) {
+    return Encode(dice_, inputs_, rows, /*is_widened=*/seed_ % 3 == 2);
+  }
+
   void DrawIndex() {
     index_ = inputs_.spec;
     index_->set_kind(JobSpec::INDEX);
@@ -57,7 +62,7 @@ class Trial {
     index_->mutable_tuning()->set_stripes(dice_.Pick({1, 6, 24}));
     inputs_.spec.set_index(index_->out());
     for (int nights = dice_.Pick({0, 0, 1, 2}); nights > 0; --nights) {
-      Files earlier = Encode(dice_, inputs_, DrawEarlierBase(dice_, inputs_.base));
+      Files earlier = EncodeBase(DrawEarlierBase(dice_, inputs_.base));
       // Or else every file has changed.
       if (dice_.Chance(0.4)) {
         earlier.resize(1);
@@ -83,6 +88,21 @@ class Trial {
       chooser.Redraw();
       if (dice_.Chance(0.4)) RunJoin(join, cluster, chooser);
     }
+    if (joins_.back().drops_worse_scores) RunWithDefaultK(cluster);
+  }
+
+  void RunWithDefaultK(Cluster& cluster) {
+    Join join = joins_.back();
+    join.spec.set_k_is_default(true);
+    const Result& with_k = first_results_.back();
+    if (with_k.report.queries_cut_off() == 0) return RequireSame(cluster.Run(join), with_k);
+    try {
+      cluster.Run(join);
+    } catch (const std::runtime_error& error) {
+      if (absl::StrContains(error.what(), "-k was not given")) return;
+      throw;
+    }
+    throw std::runtime_error("a k that nobody chose has cut queries off");
   }
 
   void RunJoin(size_t number, Cluster& cluster, SeededChooser& chooser) {

@@ -137,6 +137,11 @@ double Space::MeritAt(float value, double query_squares) const {
   return MeritOf(metric_, LevelAt(value, query_squares));
 }
 
+double Space::RowOverQuery(double query_squares) const {
+  const double norm = std::sqrt(query_squares);
+  return Factor(Side::kBase, norm) / Factor(Side::kQuery, norm);
+}
+
 float Space::ValueOf(double merit, double query_norm, double lift) const {
   double value = merit - 1;
   if (metric_ == Metric::kL2)

@@ -56,6 +56,8 @@ class Space {
   // The other way, for a query with no lift and this SumOfSquares().
   double LevelAt(float value, double query_squares) const;
   double MeritAt(float value, double query_squares) const;
+  // What turns such a query's point into that of an equal row, if the space sieves.
+  double RowOverQuery(double query_squares) const;
   // Under l2, of the first row's point, before it is rounded to float32.
   double HalfSquaredLength(const Matrix& query) const;
   // What moving the rows has added to all the query's values.

@@ -88,6 +88,29 @@ struct Bearing {
     inverse_step = 1 / step;
   }
 
+  // After Take. A row that equals the query then counts as parallel, so that its cap is a true upper bound.
+  HWY_INLINE void SpareCopies(const PreparedShard& shard, const QueryPoints& queries, uint32_t index,
+                              uint32_t cell) {
+    const Space& space = shard.space;
+    const size_t dims = shard.packed.signs.dims;
+    const float* point = queries.point(index) + space.stride() - dims;
+    const float* centre = &shard.packed.centres[(cell + 1) * space.stride() - dims];
+    const auto stretch = static_cast<float>(space.RowOverQuery(queries.facts[index].squares));
+    const float length = queries.facts[index].length;
+    // Under dot, the row's point is rounded on its own, and so a sign this close to changing may differ.
+    const float doubt = 3 * space.Drift(stretch * length);
+    uint32_t differing = 0;
+    for (size_t i = 0; i < end_of_picks; ++i) {
+      const size_t dim = picks[i] / kPlaneBytes;
+      if (dim >= dims) continue;
+      const float side = i / kHalfStep % 2 == 0 ? 1 : -1;
+      const bool agrees = side * (stretch * point[dim] - centre[dim]) > doubt;
+      differing += agrees ? 0 : i < first_twice ? 1 : 2;
+    }
+    few = std::max(few, static_cast<float>(differing));
+    whole += space.rounding() * (length + shard.packed.cells[cell].centre_length);
+  }
+
   // Of rows with these biases at the anchor, and these radii. `differing` counts the signs that differ.
   template <typename V>
   HWY_INLINE V CapsOf(float margin, V biases, V radii, V differing) const {

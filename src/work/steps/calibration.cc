@@ -49,7 +49,7 @@ Yield ChooseProbes(const TaskRun& task) {
   if (const Receipt& inherited = plan.heritage().calibration(); inherited.has_probing())
     return YieldOf(inherited.probing(), inherited);
   Recall recall;
-  Probing probing = Calibrate(plan, findings.trained->stored(), task.input(), pool, recall);
+  Probing probing = Calibrate(plan, findings, task.input(), pool, recall);
   *probing.mutable_recall() = recall;
   Receipt receipt = ReceiptOf(probing);
   if (probing.has_rule() && findings.base_deal && plan.fleet().workers() > 1) {

@@ -69,8 +69,7 @@ Batch ListedQueries(const Work& work, const Rows& queries, uint32_t range, const
     const auto keys = KeysOf(*stored);
     return WithKeys(queries.batch, {keys.begin(), keys.end()});
   }
-  Batch listed = WithListKeys(plan, queries, Columns::OfQueries(plan.spec()), findings,
-                              plan.has_approx() ? Precision::kRough : Precision::kBest, work.pool());
+  Batch listed = WithListKeys(plan, queries, Columns::OfQueries(plan.spec()), findings, work.pool());
   const Batch keys = DropColumns(listed, 0, listed->num_columns() - 1);
   if (is_at_risk) IgnoringErrors([&] { work.store().PutUnsynced(url, SealBatch(keys, Hash(url))); });
   return listed;
