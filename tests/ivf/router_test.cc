@@ -27,11 +27,12 @@ class RouterTest : public testing::TestWithParam<Metric> {
     return Router(lists_, GetParam(), spread_weight).Probe(queries_.matrix(), rule, pool_).lists;
   }
   // The lists of both rounds, for queries that all have the same floor.
-  Ragged<uint32_t> ProbeTwice(const Matrix& queries, double floor) {
+  Ragged<uint32_t> ProbeTwice(const Matrix& queries, double floor, std::span<const uint32_t> own = {}, bool spills = false) {
     ProbeRule rule = WithLimit(UsualLimit() / 10);
     rule.set_reach(0.4);
     const Router router(lists_, GetParam(), 0.25);
-    const FirstRound first = router.Probe(queries, rule, pool_);
+    FirstRound first = router.Probe(queries, rule, pool_);
+    if (!own.empty()) first.AddOwnLists(own, spills);
     const Ragged<uint32_t> further =
         router.ProbeFurther(queries, first, std::vector(queries.rows, floor), rule, pool_);
     Ragged<uint32_t> both;
@@ -67,6 +68,23 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
       const double merit = Merit(ranked_by, vector.data(), centroids + list * Vectors::kDims);
       ASSERT_LE(merit, previous + 1e-3 * (1 + std::abs(previous)));
       previous = merit;
+    }
+  }
+}
+
+TEST_P(RouterTest, AddsOwnListsToBothRoundsWithoutRepeatingAny) {
+  const Matrix queries = queries_.matrix();
+  const Ragged<uint32_t> ranked = Probe(WithLimit(1e300));
+  const Ragged<uint32_t> without = ProbeTwice(queries, UsualFloor());
+  std::vector<uint32_t> own(queries.rows);
+  for (size_t query = 0; query < own.size(); ++query) own[query] = ranked[query][query % 12];
+  for (const bool spills : {false, true}) {
+    const Ragged<uint32_t> with = ProbeTwice(queries, UsualFloor(), own, spills);
+    for (size_t query = 0; query < own.size(); ++query) {
+      std::set expected(without[query].begin(), without[query].end());
+      expected.insert(own[query]);
+      ASSERT_TRUE(std::ranges::is_permutation(with[query], expected)) << query;
+      ASSERT_EQ(with[query].front(), spills ? own[query] : without[query].front());
     }
   }
 }

@@ -185,6 +185,30 @@ TEST(Sieve, GivesTheSameRowsOnEveryTargetAndInAnyShards) {
   }
 }
 
+// Rows lie in any list, so that a copy's signs may tell little.
+TEST(Sieve, CapsNoCopyInTheQuerysOwnList) {
+  constexpr uint32_t kRows = 400;
+  for (int turn = 0; turn < 3 * static_cast<int>(Shape::kCount); ++turn) {
+    SCOPED_TRACE(turn);
+    Listed listed(static_cast<Shape>(turn / 3), kRows, 192, cases::kMetrics[turn % 3], turn % 2 == 0);
+    for (uint32_t row = 0; row < kRows; row += 2) listed.list_of_row[row] = Hash(row) % listed.tree.leaves();
+    const std::vector<uint32_t> offsets = CountUpTo(kRows + 1);
+    const Search search{.queries = listed.base.matrix(),
+                        .k = kRows,
+                        .probes = {offsets, listed.list_of_row},
+                        .margin = 0,
+                        .own_lists = listed.list_of_row};
+    const HitsByQuery all = InShards(listed, search, 1, listed.pool);
+    for (uint32_t row = 0; row < kRows; ++row) {
+      const auto copy = std::ranges::find(all[row], row, &Hit::row);
+      ASSERT_TRUE(copy != all[row].end() && copy->merit == copy->uncapped) << row;
+    }
+    Search for_few = search;
+    for_few.k = 2;
+    ExpectSameEverywhere(listed, for_few);
+  }
+}
+
 TEST(Sieve, CopesWithLongVectorsAndExclusions) {
   Listed listed(Shape::kClusters, 1200, 1100, Metric::kCosine);
   Search search = listed.SearchFor(20, kMargin);
