@@ -19,7 +19,7 @@ def join_of_clusters(folder, queries):
 def test_rare_matches_take_no_more_pairs_than_an_exact_join(nearjoin, tmp_path, trigger):
     """No report counts the dims that pruning saves, so this shows only the smaller part of the loss."""
     with setting_up():
-        join = [*join_of_clusters(tmp_path, 3000), "--min-score", 0.96 if trigger else 0.5]
+        join = [*join_of_clusters(tmp_path, 3000), "-k", 20, "--min-score", 0.96 if trigger else 0.5]
         exact, approx = nearjoin.json(*join), nearjoin.json(*join, "--approx", "--lists", 100)
     assert approx["pairs"] <= exact["pairs"]
 

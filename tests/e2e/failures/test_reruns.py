@@ -24,6 +24,7 @@ def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_
 @pytest.mark.parametrize(("metric", "threshold"), [("l2", "--max-distance"), ("dot", "--min-score")])
 def test_an_option_of_zero_makes_another_job(nearjoin, small_tables, tmp_path, metric, threshold):
     join = ["join", *small_tables, "--out", tmp_path / "out", "--metric", metric, "--job-id", "night"]
+    join += ["-k", 20]
     nearjoin.run(*join, threshold, 0)
     nearjoin.run(*join, threshold, 0)
     assert "was used before, with other options" in nearjoin.run(*join, code=USAGE).stderr

@@ -22,7 +22,8 @@ DIGESTS = {
         "recall": "5ec69e2106f2f421",
     },
 }
-DIGESTS[8] = DIGESTS[7] = DIGESTS[6]
+DIGESTS[7] = DIGESTS[6]
+DIGESTS[8] = DIGESTS[7] | {"long vectors": "070c08bb004047ab"}
 
 
 @pytest.mark.parametrize("name", JOINS)
