@@ -210,7 +210,8 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
   job.Option<uint32_t>(
          "-k", "N",
-         std::format("Neighbours for each query (default: {}, and fail if a threshold passes more)", kDefaultK),
+         std::format("Neighbours for each query (default: {}, and fail if a threshold passes more)",
+                     kDefaultK),
          [&spec](uint32_t k) {
            spec.set_k(k);
            spec.clear_k_is_default();

@@ -23,8 +23,8 @@ struct Truth {
   // Optional, as in `queries`. They are probed besides. Calibrate takes none, so that its rule serves the
   // rows that are no copies.
   std::vector<uint32_t> own_lists;
-  double sought_share = 0;      // k over the base's rows.
-  size_t exact_queries = 0;     // Further ones that have a match, and meet every row under any rule.
+  double sought_share = 0;   // k over the base's rows.
+  size_t exact_queries = 0;  // Further ones that have a match, and meet every row under any rule.
 
   size_t CountMatched() const;
 };

@@ -387,7 +387,8 @@ ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Row
   return first;
 }
 
-std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries, Pool& pool) {
+std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries,
+                                 Pool& pool) {
   if (!plan.layout().groups_queries()) return OwnLists(plan, queries.vectors(), findings, pool);
   std::vector<uint32_t> lists(queries.size());
   std::ranges::transform(KeysOf(*queries.batch), lists.begin(), ListOfKey);

@@ -74,7 +74,8 @@ struct Journey {
 // In a plan for APPROX. A query with a small --match-on key, or with no direction, meets every row instead.
 std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries);
 
-// The lists of APPROX's first round, which include each query's own. They end where there is no room for more.
+// The lists of APPROX's first round, which include each query's own. They end where there is no room for
+// more.
 ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Rows& queries,
                            std::span<const uint32_t> own_lists, Pool& pool);
 // The queries have their keys.

@@ -110,7 +110,8 @@ TileInput Span::TileFor(const Party& party) const {
   TileInput tile = TileOf(party, queries_, floors_);
   if (!margin_) return tile;
   tile.floors.set_margin(*margin_);
-  for (const uint32_t query : party.Members(size())) tile.floors.add_own_lists(itinerary_->own_lists()[query]);
+  for (const uint32_t query : party.Members(size()))
+    tile.floors.add_own_lists(itinerary_->own_lists()[query]);
   return tile;
 }
 

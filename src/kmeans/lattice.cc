@@ -491,10 +491,8 @@ void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> near
   }
 }
 
-void Panel::Nearest(const PickedRows& rows, const Frame& frame,
-                    std::span<uint32_t> nearest) const {
-  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, rows, frame,
-                                      nearest);
+void Panel::Nearest(const PickedRows& rows, const Frame& frame, std::span<uint32_t> nearest) const {
+  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, rows, frame, nearest);
 }
 
 }  // namespace nearjoin::kmeans

@@ -49,7 +49,8 @@ std::vector<T> ValuesAs(const Matrix& vectors) {
 
 }  // namespace
 
-std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings, Pool& pool) {
+std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings,
+                               Pool& pool) {
   const bool is_double = (IndexOf(plan) != nullptr ? IndexOf(plan)->table() : plan.base()).is_double();
   std::vector<uint32_t> lists(vectors.rows);
   if (vectors.is_double == is_double || !plan.has_approx()) {
@@ -64,7 +65,8 @@ std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Fi
     const auto assign = [&](const auto& values) {
       return OwnLists(plan, {values.data(), some.rows, some.dims, is_double}, findings, pool);
     };
-    std::ranges::copy(is_double ? assign(ValuesAs<double>(some)) : assign(ValuesAs<float>(some)), &lists[first]);
+    std::ranges::copy(is_double ? assign(ValuesAs<double>(some)) : assign(ValuesAs<float>(some)),
+                      &lists[first]);
   }
   return lists;
 }
@@ -85,8 +87,7 @@ Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, c
 }
 
 Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findings, Pool& pool) {
-  if (!findings.spiller)
-    return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), findings, pool);
+  if (!findings.spiller) return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), findings, pool);
   const auto [firsts, seconds] = findings.spiller->Assign(rows.vectors(), pool);
   const auto positions = rows.positions();
   std::vector<uint64_t> keys(rows.size());

@@ -198,8 +198,6 @@ double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes)
   return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::max(among_clusters, likely_probes));
 }
 
-uint32_t NeighboursSought(const JobSpec& spec) {
-  return spec.k() + (HasThreshold(spec) ? 1 : 0);
-}
+uint32_t NeighboursSought(const JobSpec& spec) { return spec.k() + (HasThreshold(spec) ? 1 : 0); }
 
 }  // namespace nearjoin

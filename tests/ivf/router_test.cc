@@ -27,7 +27,8 @@ class RouterTest : public testing::TestWithParam<Metric> {
     return Router(lists_, GetParam(), spread_weight).Probe(queries_.matrix(), rule, pool_).lists;
   }
   // The lists of both rounds, for queries that all have the same floor.
-  Ragged<uint32_t> ProbeTwice(const Matrix& queries, double floor, std::span<const uint32_t> own = {}, bool spills = false) {
+  Ragged<uint32_t> ProbeTwice(const Matrix& queries, double floor, std::span<const uint32_t> own = {},
+                              bool spills = false) {
     ProbeRule rule = WithLimit(UsualLimit() / 10);
     rule.set_reach(0.4);
     const Router router(lists_, GetParam(), 0.25);

@@ -65,7 +65,8 @@ struct Truth {
 
   std::vector<Match> Best(size_t count) const {
     std::vector<Match> best;
-    for (const brute_force::Scored& pair : BestPairs(count)) best.push_back(MatchOf(pair, std::ssize(best) + 1));
+    for (const brute_force::Scored& pair : BestPairs(count))
+      best.push_back(MatchOf(pair, std::ssize(best) + 1));
     return best;
   }
 
@@ -79,7 +80,8 @@ struct Truth {
   void RequireCopies(Matches found) const {
     for (const brute_force::Scored& pair : BestPairs(spec.k())) {
       if (inputs.base[pair.row].vector != query.vector) continue;
-      const auto next = std::ranges::find_if(found, [&](const Match& match) { return match == MatchOf(pair, *match.rank); });
+      const auto next = std::ranges::find_if(
+          found, [&](const Match& match) { return match == MatchOf(pair, *match.rank); });
       Expect(next != found.end(), "each copy of itself that an exact join gives it", query);
       found = {next + 1, found.end()};
     }

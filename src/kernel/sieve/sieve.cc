@@ -143,7 +143,8 @@ class Sieve final : public Scanner {
       visit.probes_much_earlier = Spills() && !NoteEarlierLists(top_k_.ProbesOf(visit.query), earlier_[q]);
       visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
                          &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
-      if (const auto own_lists = top_k_.search().own_lists; !own_lists.empty() && own_lists[visit.query] == list_)
+      if (const auto own_lists = top_k_.search().own_lists;
+          !own_lists.empty() && own_lists[visit.query] == list_)
         visit.bearing.SpareCopies(shard_, queries_, visit.query, number);
       const float squares = visit.bearing.distance * visit.bearing.distance;
       visit.anchor = visit.bearing.is_near ? kCentre : kOrigin;
