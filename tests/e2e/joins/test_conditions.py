@@ -124,11 +124,12 @@ def test_approx_gives_k_allowed_rows_in_every_layout(nearjoin, cluster, tmp_path
 @pytest.mark.parametrize("layout", [[], ["--passes", 3]], ids=["whole", "passes"])
 def test_under_approx_a_lower_bound_sends_no_query_to_all_rows(nearjoin, tmp_path, layout):
     join = [*write_inputs(tmp_path, *shop_tables()), "--approx", "--lists", 200, "--nprobe", 1, *layout]
-    plain = nearjoin.json(*join)
+    # Under a threshold, a query probes for one row more than k.
+    plain = nearjoin.json(*join, "-k", 21)
     bounds = shop_tables()[0]["bound"].to_pylist()
-    expected = [row for row in read_rows(tmp_path / "out") if row[3] > bounds[row[0]]]
-    bounded = nearjoin.json(*join, "--where", "score > query.bound")
-    assert 0 < bounded["result_rows"] < plain["result_rows"]
+    expected = [row for row in read_rows(tmp_path / "out") if row[1] <= 20 and row[3] > bounds[row[0]]]
+    bounded = nearjoin.json(*join, "-k", 20, "--where", "score > query.bound")
+    assert 0 < bounded["result_rows"] < plain["queries"] * 20
     assert read_rows(tmp_path / "out") == expected
 
 
