@@ -28,7 +28,7 @@ double CoreSeconds(const auto& work) {
 // As they are in a job's blocks.
 std::vector<float> SortedByList(const Matrix& queries, const Lists& lists, Pool& pool) {
   std::vector<uint32_t> homes(queries.rows);
-  CentroidTree(lists.tree(), pool).AssignRoughly(queries, homes, pool);
+  CentroidTree(lists.tree(), pool).Assign(queries, homes, pool);
   const Ragged<uint32_t> by_list = GroupBy(homes, lists.tree().leaves());
   std::vector<float> sorted;
   for (const uint32_t query : by_list.values) {
