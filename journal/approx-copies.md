@@ -40,3 +40,6 @@ force on 2,000 queries. The first two sets are synthetic, with 40 strong directi
 | 200k x 400k x 384, spilled | 31.3, 33.3, 25.1 | 33.5, 25.9, 25.3 | 0.9546, 0.846 | 0.9546, 0.846 |
 | 40k x 400k x 384, sieved | 6.7, 7.7, 6.8 | 7.8, 7.3, 7.4 | 0.9512, 0.848 | 0.9512, 0.848 |
 | 1M x 1M x 128, generated clusters | 18.3, 17.5, 19.1 | 18.3, 19.4, 19.2 | 0.9611, 0.803 | 0.9613, 0.803 |
+
+That noise hides the cost, so one profile of each version was taken too. K-means and routing went from 12.1 to 12.5% of
+the user time on the clusters, and from 11.2 to 12.3% on the sieved job. The sieve's planning went from 2.0 to 2.5%.
