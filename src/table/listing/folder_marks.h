@@ -74,8 +74,9 @@ inline constexpr Mark kMarks[] = {
     {&kDuckLake, Mark::kOwnName, "", R"(ducklake-????????-????-????-????-????????????*)"},
     {&kSparkStream, Mark::kThroughPartitions, kStreamLog, "*", kSparkFiles},
     {&kSparkStream, Mark::kAboveAPartition, "", kStreamLog, kSparkFiles},
-    {&kDatabricks, Mark::kBeside, "", "_started_*", kDatabricksFiles},
-    {&kDatabricks, Mark::kBeside, "", "_committed_*", kDatabricksFiles},
+    {&kDatabricks, Mark::kBeside, "", "_started_[0-9]*", kDatabricksFiles},
+    {&kDatabricks, Mark::kBeside, "", "_committed_[0-9]*", kDatabricksFiles},
+    {&kDatabricks, Mark::kBeside, "", "_committed_vacuum*", kDatabricksFiles},
 };
 
 }  // namespace nearjoin::table

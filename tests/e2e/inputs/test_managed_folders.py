@@ -125,6 +125,12 @@ def test_a_file_from_databricks_counts_from_its_commit_until_it_is_replaced(lake
     assert write(3, task=1) in lake.join("t/*-tid-3-*", code=INPUT)
 
 
+def test_a_note_that_is_named_like_a_commit_marks_nothing(lake):
+    lake.put("t/rows.parquet")
+    lake.put("t/_committed_by", b"the night shift")
+    assert lake.join("t") == {"t/rows.parquet"}
+
+
 @pytest.mark.parametrize(
     ("path", "most"), [("a/t", 1), ("a/t/*", 2), ("a/t/day={}", 4), ("a/t/day={}/" + part(0), 7)]
 )
