@@ -18,6 +18,7 @@ constexpr size_t kBytesAtOnce = 4 * kMiB;
 // So little is small beside what any search holds of a query.
 constexpr size_t kUsualQueryBytes = 96;
 constexpr size_t kTermBytes = 16;
+constexpr size_t kElementBytes = 64;  // Of a list that becomes a RankSet.
 
 }  // namespace
 
@@ -38,11 +39,18 @@ ConditionTests::ConditionTests(std::shared_ptr<const table::PairFilter> bound) :
   }
 }
 
-size_t ConditionTests::QueriesAtOnce(size_t queries) const {
+size_t ConditionTests::QueriesAtOnce(size_t queries, const arrow::RecordBatch& columns) const {
+  size_t list_bytes = 0;
+  for (const OfList& each : of_lists) {
+    if (!each.query_lists) continue;
+    const auto column = static_cast<int>(filter->parsed().terms[*each.query_lists].column);
+    list_bytes += table::Lists(*columns.column(column)).elements()->length() * kElementBytes;
+  }
   const size_t each = sizeof(double) + ranges * sizeof(RankRange) + of_score.size() * sizeof(MeritRange) +
-                      filter->parsed().CountComputed(table::Term::kQuery) * kTermBytes;
+                      filter->parsed().CountComputed(table::Term::kQuery) * kTermBytes +
+                      list_bytes / (queries + 1);
   return SizeOf("queries of a condition at once", queries / 4 + 1,
-                DivideUp(std::max(kBytesAtOnce, queries * kUsualQueryBytes), each));
+                DivideUp(std::max(kBytesAtOnce, queries * kUsualQueryBytes + list_bytes / 8), each));
 }
 
 PairTest ConditionTests::Translate(const PairClause& clause) {
@@ -68,9 +76,15 @@ PairTest ConditionTests::Translate(const table::PairComparison& comparison) {
   const auto aligned = filter->Align(comparison, room_);
   if (!aligned) return NewTest(0);
   const auto& [subject, other] = *aligned;
-  const auto is_it = [&](const Column& known) { return !known.verdict && known.values == subject; };
+  const bool has_lists = comparison.lists == table::PairComparison::kSubject;
+  const auto lists = has_lists ? std::optional(comparison.subject.column) : std::nullopt;
+  const auto is_it = [&](const Column& known) {
+    return !known.verdict && known.values == subject && known.lists == lists;
+  };
   const size_t column = std::ranges::find_if(columns, is_it) - columns.begin();
-  if (column == columns.size()) columns.push_back({.values = subject});
+  if (column == columns.size())
+    columns.resize(column + (has_lists ? 3 : 1), {.values = subject, .lists = lists});
+  if (comparison.lists != table::PairComparison::kNeither) return TranslateIn(comparison, column, other);
   const size_t possible = arrow::is_floating(subject.type()->id()) ? table::kOutcomes : table::kUnordered;
   PairTest any{PairTest::kAny};
   for (size_t first = 0, end = 0; first < possible; first = ++end) {
@@ -80,6 +94,18 @@ PairTest ConditionTests::Translate(const table::PairComparison& comparison) {
     any.parts.push_back(NewTest(column));
   }
   return any.parts.size() == 1 ? any.parts[0] : any;
+}
+
+PairTest ConditionTests::TranslateIn(const table::PairComparison& comparison, size_t column,
+                                     const arrow::compute::Expression& of_query) {
+  const bool is_of_query = comparison.lists == table::PairComparison::kOther;
+  const bool is_negated = !comparison.outcomes[table::kEqual];
+  of_lists.push_back({column, of_query, is_of_query ? std::optional(comparison.other.column) : std::nullopt,
+                      is_negated, ranges});
+  PairTest search = NewTest(column);
+  search.kind = is_of_query ? PairTest::kAmong : PairTest::kInList;
+  search.is_negated = is_negated;
+  return is_negated ? PairTest{PairTest::kAll, {NewTest(is_of_query ? column : column + 2), search}} : search;
 }
 
 }  // namespace nearjoin

@@ -62,7 +62,7 @@ std::vector<double> ThresholdsOf(const Plan& plan, const Rows& queries) {
   const auto tests = ConditionTests::Of(plan);
   if (!tests) return std::vector(queries.size(), ThresholdOf(spec));
   const Batch columns = Columns::OfQueries(spec).of_condition.Of(queries.batch);
-  const size_t step = tests->QueriesAtOnce(queries.size());
+  const size_t step = tests->QueriesAtOnce(queries.size(), *columns);
   std::vector<double> thresholds(queries.size());
   for (size_t first = 0; first < queries.size(); first += step) {
     const auto values = tests->filter->ValuesOf(table::Term::kQuery, *columns->Slice(first, step));

@@ -25,6 +25,8 @@ class SortedColumn {
   explicit SortedColumn(const std::shared_ptr<arrow::Array>& column);
 
   const std::vector<uint32_t>& ranks() const { return ranks_; }
+  // Nulls have this rank, and all others a lower one.
+  uint32_t null_rank() const { return valid_; }
 
   // The values have the column's type.
   std::vector<Borders> Locate(const std::shared_ptr<arrow::Array>& values) const;

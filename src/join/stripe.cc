@@ -197,6 +197,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     const Batch rows = columns_.of_condition.count > 0 ? OfAll(loaded, columns_.of_condition, pool) : labels_;
     condition_ = std::make_shared<RankedCondition>(std::move(tests), *rows);
     input.ranks = condition_->ranks();
+    input.rank_lists = condition_->rank_lists();
   }
   if (columns_.group_keys.count > 0)
     input.group_of_row = groups_.emplace(loaded, columns_.group_keys, pool).of_rows();
@@ -272,7 +273,10 @@ Scored Stripe::Doubt(const Plan& plan, const TileInput& tile, Search search, Poo
 
 // A long condition or a large key takes much memory for each query, so then they go some at a time.
 Hits Stripe::Find(const Plan& plan, const Rows& queries, const Search& search, Pool& pool) const {
-  const size_t step = condition_ ? condition_->tests().QueriesAtOnce(queries.size()) : queries.size();
+  size_t step = queries.size();
+  if (condition_)
+    step =
+        condition_->tests().QueriesAtOnce(step, *Columns::OfTile(plan.spec()).of_condition.Of(queries.batch));
   const auto keys = key_lists_ ? key_lists_->KeysOf(plan.spec(), queries) : std::vector<uint32_t>();
   Hits hits{{0}};
   for (size_t first = 0; first < queries.size(); first = hits.offsets.size() - 1) {

@@ -2,6 +2,7 @@
 // some columns, and a test asks whether that lies in a range which the query gives.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -18,14 +19,33 @@ struct RankRange {
 };
 
 struct PairTest {
-  enum Kind { kAll, kAny, kRank };
+  enum Kind {
+    kAll,
+    kAny,
+    kRank,
+    // The row's rank is in the RankSet that the query's range stands for.
+    kAmong,
+    // The row has a list of ranks, and one of them is the first of the query's range, which is not empty. The
+    // column has the list's RankBits, and the next one its place in ShardInput::rank_lists.
+    kInList
+  };
+
+  bool is_series() const { return kind == kAll || kind == kAny; }
+  // See RankColumns::Mark.
+  bool is_loose() const {
+    return (kind == kAmong && is_negated) || std::ranges::any_of(parts, &PairTest::is_loose);
+  }
 
   Kind kind = kAll;
   std::vector<PairTest> parts;
-  // Of kRank: which of ShardInput::ranks, and which of a query's ranges.
+  // Of the others: which of ShardInput::ranks, and which of a query's ranges.
   uint32_t column = 0;
   uint32_t range = 0;
+  bool is_negated = false;  // Only kAmong and kInList may be.
 };
+
+// The bits of a list's ranks, taken together, rule out most other ranks.
+inline uint32_t RankBit(uint32_t rank) { return 1U << (rank * 0x9E3779B1 >> 27); }
 
 // With both ends.
 struct MeritRange {

@@ -50,6 +50,7 @@ struct ShardInput {
   std::span<const Twin> twins;
   // Optional, by column and then row: what a PairTest reads. They outlive the shard.
   std::vector<std::span<const uint32_t>> ranks;
+  std::span<const uint32_t> rank_lists;  // Each is a count, and so many ascending ranks.
   // Optional, for distinct searches. Groups are numbered from 0.
   std::span<const uint32_t> group_of_row;
 

@@ -51,11 +51,12 @@ void RequireFewTasks(const Plan& plan, uint64_t tasks) {
                      "leave out --block-rows and --passes, raise --memory, or split the queries");
 }
 
-// A term with arithmetic takes no more than a column of ranks.
-uint64_t RankedColumns(const JobSpec& spec) {
+// A term with arithmetic takes no more than a column of ranks. A list takes three, and one for each element.
+uint64_t RankedColumns(const JobSpec& spec, double base_attribute_bytes) {
   if (spec.where().empty()) return 0;
   const auto parsed = table::ParsePairFilter(spec.where());
-  return std::max(table::ClausesOf(*parsed).of_rows.CountBaseTests(),
+  const auto most_elements = static_cast<size_t>(base_attribute_bytes) / sizeof(int64_t);
+  return std::max(table::ClausesOf(*parsed).of_rows.CountBaseTests(3 + most_elements),
                   parsed->CountComputed(table::Term::kBase));
 }
 
@@ -177,7 +178,7 @@ JobShape ShapeOf(const Plan& plan) {
       .carries_base_columns = !plan.spec().base().columns().empty(),
       .has_keys = !plan.spec().match_on().empty(),
       .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
-      .ranked_columns = RankedColumns(plan.spec()),
+      .ranked_columns = RankedColumns(plan.spec(), attribute_bytes(plan.base())),
       .has_groups = !plan.spec().distinct_on().empty(),
       .excluded_pairs = plan.exclusions().rows(),
       .pair_id_bytes = attribute_bytes(plan.exclusions()),

@@ -139,6 +139,47 @@ def _of_score(rng):
     return _negated(part) if rng.random() < 0.2 else part
 
 
+def lists(rng, rows):
+    """A struct with lists of each column's type, and of each kind."""
+    fields = {}
+    for name, (kind, values) in COLUMNS.items():
+        shape = rng.choice([pa.list_(kind), pa.large_list(kind), pa.list_(kind, 2)])
+        sizes = [2] if pa.types.is_fixed_size_list(shape) else [0, 1, 2, 3]
+        cells = [rng.choices([*values * 2, None], k=rng.choice(sizes)) for _ in range(rows)]
+        fields[name] = pa.array([None if rng.random() < 0.1 else cell for cell in cells], shape)
+    nulls = pa.array([rng.random() < 0.05 for _ in range(rows)])
+    return pa.StructArray.from_arrays(list(fields.values()), list(fields), mask=nulls)
+
+
+def _in_list(rng, sides):
+    family = rng.choice(FAMILIES)
+    side = rng.choice(sides)
+    value = _term(rng, family, [*sides, *[other for other in sides if other != side] * 3, "constant"])
+    name, _, meaning = rng.choice([term for term in family[0] if term[1] == "{}"])
+
+    def truth(pair):
+        if (cell := (pair[side]["lists"] or {}).get(name)) is None:
+            return None
+        elements = [None if element is None else meaning(element) for element in cell]
+        return _series("OR", [_compared(value, "=", ("", lambda _, each=each: each)) for each in elements])[
+            1
+        ](pair)
+
+    if rng.random() < 0.5:
+        return f"{value[0]} NOT IN {side}.lists.{name}", _negated(("", truth))[1]
+    return f"{value[0]} IN {side}.lists.{name}", truth
+
+
+def of_lists(rng, sides, depth=2):
+    """A condition that looks IN the column `lists` of these tables, and its truth for their rows by side."""
+    if depth == 0 or rng.random() < 0.5:
+        part = _in_list(rng, sides)
+    else:
+        other = _of_rows(rng, 0) if len(sides) > 1 and rng.random() < 0.5 else of_lists(rng, sides, 0)
+        part = _series(rng.choice(["AND", "OR"]), [of_lists(rng, sides, depth - 1), other])
+    return _negated(part) if rng.random() < 0.2 else part
+
+
 def condition(rng):
     """Its text, and the same as `brute_force` takes it."""
     makers = rng.choice([[0], [0], [0, 1], [1], [1, 0, 1]])

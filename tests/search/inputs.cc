@@ -85,6 +85,18 @@ ArrayPtr IdColumn(const Inputs& inputs, std::span<const Row> rows) {
   return Column<arrow::Int64Builder>(rows, [](const Row& row) { return get<int64_t>(row.id); });
 }
 
+ArrayPtr FriendsColumn(std::span<const Row> rows) {
+  const auto values = std::make_shared<arrow::Int64Builder>();
+  arrow::ListBuilder lists(arrow::default_memory_pool(), values);
+  for (const Row& row : rows) {
+    const auto friends = row.Friends();
+    Check(lists.Append(friends.has_value()));
+    if (!friends) continue;
+    for (const auto& one : *friends) Check(values->AppendOrNull(one));
+  }
+  return Unwrap(lists.Finish());
+}
+
 void DrawReading(Dice& dice, uint32_t dims, Inputs& inputs) {
   const auto draw = [&](const char* option, double chance) {
     return dice.Chance(chance) && inputs.options.emplace(option).second;
@@ -107,12 +119,21 @@ void DrawReading(Dice& dice, uint32_t dims, Inputs& inputs) {
   if (draw("--use-dims", 0.25)) table.set_use_dims(dims);
   table.set_skip_invalid(table.vector_type() < TableSpec::INT8 && draw("--invalid skip", 0.25));
   table.set_row_ids(!draw("string ids", 0.3) && draw("--row-ids", 0.25));
+  if (dims % 3 == 0) table.set_vector_column("inner.vector");
   *inputs.spec.mutable_queries() = *inputs.spec.mutable_base() = table;
   inputs.spec.mutable_queries()->set_url("/in/queries");
   inputs.spec.mutable_base()->set_url("/in/base");
 }
 
 }  // namespace
+
+std::optional<std::vector<std::optional<int64_t>>> Row::Friends() const {
+  if (tag % 23 == 1) return std::nullopt;
+  std::vector<std::optional<int64_t>> friends(tag % 97 == 2 ? 400 : tag % 5);
+  for (int64_t i = 0; i < std::ssize(friends); ++i) friends[i] = tag * i % 7 + 3 * i;
+  if (tag % 19 == 3) friends.push_back(key == 1 ? std::nullopt : key);
+  return friends;
+}
 
 Inputs DrawInputs(Dice& dice) {
   Inputs inputs;
@@ -158,8 +179,13 @@ Files Encode(Dice& dice, const Inputs& inputs, const std::vector<Row>& all, bool
   for (size_t file = 0; file < files.size(); ++file) {
     const std::span rows(all.begin() + all.size() * file / files.size(),
                          all.begin() + all.size() * (file + 1) / files.size());
+    const ArrayPtr vectors = VectorColumn(inputs, rows, is_widened);
+    const auto inner = Unwrap(arrow::StructArray::Make({FriendsColumn(rows), vectors},
+                                                       std::vector<std::string>{"friends", "vector"}));
+    const bool is_nested = !inputs.spec.base().vector_column().empty();
     files[file] = ParquetOf({{"id", IdColumn(inputs, rows)},
-                             {"vector", VectorColumn(inputs, rows, is_widened)},
+                             {"vector", is_nested ? Column<arrow::Int64Builder>(rows, &Row::tag) : vectors},
+                             {"inner", inner},
                              {"tag", Column<arrow::Int64Builder>(rows, &Row::tag)},
                              {"key", Column<arrow::Int64Builder>(rows, &Row::key)},
                              {"family", Column<arrow::Int64Builder>(rows, &Row::family)},

@@ -16,6 +16,9 @@ using sim::Dice;
 using Names = std::set<std::string, std::less<>>;
 
 struct Row {
+  // Lists that follow from the rest. They may be null or empty, or hold a null.
+  std::optional<std::vector<std::optional<int64_t>>> Friends() const;
+
   sim::Id id;
   std::vector<double> vector;  // The dims that count. A NaN in the first makes the row invalid.
   int64_t tag = 0;             // Its position.

@@ -7,6 +7,15 @@ namespace {
 
 using Rule = decltype(Join::rules)::value_type;
 
+std::optional<bool> IsFriend(std::optional<int64_t> value, const Row& row) {
+  const auto friends = row.Friends();
+  if (!friends) return std::nullopt;
+  if (friends->empty()) return false;
+  if (value && std::ranges::count(*friends, value) > 0) return true;
+  return value && std::ranges::all_of(*friends, &std::optional<int64_t>::has_value) ? std::optional(false)
+                                                                                    : std::nullopt;
+}
+
 struct Draft : Join {
   Dice dice;
   const Inputs& inputs;
@@ -43,6 +52,23 @@ struct Draft : Join {
         return AddTerm("base.family != query.family", [](auto& query, auto& base, double) {
           return base.family && query.family && *base.family != *query.family;
         });
+    }
+  }
+
+  void WhereOnLists() {
+    options.emplace("--where on lists");
+    const bool is_in = dice.Chance(0.4);
+    const char* in = is_in ? "IN" : "NOT IN";
+    switch (dice.Int(0, 2)) {
+      case 0:
+        return AddTerm(std::format("base.tag {} query.inner.friends", in),
+                       [=](auto& query, auto& base, double) { return IsFriend(base.tag, query) == is_in; });
+      case 1:
+        return AddTerm(std::format("base.key {} query.inner.friends", in),
+                       [=](auto& query, auto& base, double) { return IsFriend(base.key, query) == is_in; });
+      default:
+        return AddTerm(std::format("query.key {} base.inner.friends", in),
+                       [=](auto& query, auto& base, double) { return IsFriend(query.key, base) == is_in; });
     }
   }
 
@@ -186,6 +212,7 @@ std::vector<Join> DrawJoins(Dice& dice, const Inputs& inputs, const Rankings& ra
       if (name != nullptr) draft.options.emplace(name);
       (draft.*add)();
     }
+    if (!draft.spec.where().empty() && draft.dice.Chance(0.4)) draft.WhereOnLists();
     joins.push_back(draft);
   }
   return joins;

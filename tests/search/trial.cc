@@ -57,7 +57,8 @@ class Trial {
     index_->set_kind(JobSpec::INDEX);
     index_->clear_queries();
     index_->set_out("/index");
-    for (const char* column : {"tag", "key", "family"}) index_->mutable_base()->add_columns(column);
+    for (const char* column : {"tag", "key", "family", "inner.friends"})
+      index_->mutable_base()->add_columns(column);
     index_->set_deletion_vectors(dice_.Chance(0.5));
     index_->mutable_tuning()->set_stripes(dice_.Pick({1, 6, 24}));
     inputs_.spec.set_index(index_->out());

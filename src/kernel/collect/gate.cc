@@ -25,7 +25,7 @@ void ForEachBit(std::span<const uint64_t> words, const auto& take) {
 }
 
 bool MayPass(const PairTest& test, const RankRange* ranges) {
-  if (test.kind == PairTest::kRank) return ranges[test.range].count > 0;
+  if (!test.is_series()) return test.is_negated || ranges[test.range].count > 0;
   const auto may_pass = [&](const PairTest& part) { return MayPass(part, ranges); };
   return test.kind == PairTest::kAll ? std::ranges::all_of(test.parts, may_pass)
                                      : std::ranges::any_of(test.parts, may_pass);
@@ -102,7 +102,7 @@ bool Gate::LeavesFew(uint32_t query) const {
 }
 
 void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const {
-  if (closes_berths() && !shard_.ranks.has_copies.empty()) {
+  if (is_loose_ || (closes_berths() && !shard_.ranks.has_copies.empty())) {
     for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
       if (SomeCopyPasses(query, found.rows[i])) found.PushBack(found, i);
     }

@@ -17,7 +17,10 @@ namespace nearjoin::kernel {
 class Gate {
  public:
   Gate(const PreparedShard& shard, const Search& search)
-      : shard_(shard), search_(search), condition_(search.condition) {}
+      : shard_(shard),
+        search_(search),
+        condition_(search.condition),
+        is_loose_(closes_berths() && condition_.test->is_loose()) {}
 
   bool Admits(uint32_t query, uint32_t row, double true_merit) const {
     for (const MeritRange& barred : condition_.barred[query]) {
@@ -29,7 +32,8 @@ class Gate {
   bool AllowsAnyCopy(uint32_t query, uint32_t row) const;
   void Prefetch(std::span<const uint32_t> rows) const;
 
-  // A berth is open if its row passes the test, or has copies. Scanners offer estimates only of open berths.
+  // A berth is open if its row passes the test, or has copies, and under a loose test a few more are.
+  // Scanners offer estimates only of open berths.
   bool closes_berths() const { return condition_.test != nullptr; }
   // Keeps the pairs whose berths are open, and returns their number. A pair has its place in `queries` in the
   // high half, and in the low half its berth, counted from `first_berth` of the cell.
@@ -55,7 +59,8 @@ class Gate {
   const RankRange* RangesOf(uint32_t query) const { return condition_.ranges[query].data(); }
   // For the first row of an open berth.
   bool SomeCopyPasses(uint32_t query, uint32_t row) const {
-    return shard_.ranks.has_copies.empty() || !shard_.ranks.has_copies[row] || AllowsAnyCopy(query, row);
+    const bool is_unsure = is_loose_ || (!shard_.ranks.has_copies.empty() && shard_.ranks.has_copies[row]);
+    return !is_unsure || AllowsAnyCopy(query, row);
   }
   bool Allows(uint32_t query, uint32_t row) const {
     return (!closes_berths() || shard_.ranks.of_rows.Passes(*condition_.test, RangesOf(query), row)) &&
@@ -65,6 +70,7 @@ class Gate {
   const PreparedShard& shard_;
   const Search& search_;
   const PairCondition condition_;
+  const bool is_loose_;
 };
 
 }  // namespace nearjoin::kernel

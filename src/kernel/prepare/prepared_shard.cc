@@ -31,7 +31,7 @@ PreparedShard::PreparedShard(const ShardInput& input, Pool& pool, const std::opt
   packed = PackedBase(base, input, cell_map, space, pool);
   originals = base.rows() - std::ranges::count_if(input.twins, [](Twin twin) { return twin.is_original; });
   supports = Supports(base, input.metric, cell_map.cells().size(), pool);
-  ranks = Ranks(input.ranks, packed, pool);
+  ranks = Ranks(input.ranks, input.rank_lists, packed, pool);
   if (!input.group_of_row.empty()) groups = RowGroups(input.group_of_row, packed, pool);
   sorted_ = std::vector<std::once_flag>(cell_map.cells().size());
 }

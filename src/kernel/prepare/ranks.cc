@@ -1,6 +1,10 @@
 #include "kernel/prepare/ranks.h"
 
+#include <bit>
+#include <functional>
+
 #include "base/hash.h"
+#include "kernel/prepare/rank_set.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernel/prepare/ranks.cc"
@@ -14,18 +18,44 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 using Lanes = hn::CappedTag<uint32_t, kWidestVector>;
 
-void MarkWithin(const uint32_t* ranks, RankRange range, std::span<uint64_t> words) {
+void MarkWhere(const uint32_t* ranks, std::span<uint64_t> words, const auto& passes) {
   const Lanes d;
-  const auto first = hn::Set(d, range.first);
-  const auto count = hn::Set(d, range.count);
   for (uint64_t& word : words) {
     uint64_t bits = 0;
 #pragma unroll
-    for (size_t i = 0; i < kPanelRows; i += hn::MaxLanes(d))
-      bits |= hn::BitsFromMask(d, hn::Lt(hn::Sub(hn::LoadU(d, ranks + i), first), count)) << i;
+    for (size_t i = 0; i < kPanelRows; i += hn::MaxLanes(d)) bits |= passes(ranks + i) << i;
     word = bits;
     ranks += kPanelRows;
   }
+}
+
+void MarkWithin(const uint32_t* ranks, RankRange range, std::span<uint64_t> words) {
+  const Lanes d;
+  MarkWhere(ranks, words, [=](const uint32_t* some) HWY_ATTR {
+    return hn::BitsFromMask(
+        d, hn::Lt(hn::Sub(hn::LoadU(d, some), hn::Set(d, range.first)), hn::Set(d, range.count)));
+  });
+}
+
+void MarkAmong(const uint32_t* ranks, RankSet set, std::span<uint64_t> words) {
+  const Lanes d;
+  MarkWhere(ranks, words, [=](const uint32_t* some) HWY_ATTR {
+    const auto buckets = hn::ShiftRightSame(hn::LoadU(d, some), set.shift());
+    const auto places = hn::ShiftRight<std::countr_zero(RankSet::kWordBuckets)>(buckets);
+    const auto bits =
+        hn::Shr(hn::GatherIndex(d, set.buckets(), hn::BitCast(hn::RebindToSigned<Lanes>(), places)),
+                hn::ShiftLeft<1>(hn::And(buckets, hn::Set(d, RankSet::kWordBuckets - 1))));
+    return hn::BitsFromMask(d, hn::TestBit(bits, hn::Set(d, RankSet::kHasAll))) |
+           BitsWhere(hn::BitsFromMask(d, hn::TestBit(bits, hn::Set(d, RankSet::kHasSome))),
+                     [&](int lane) { return set.Has(some[lane]); });
+  });
+}
+
+void MarkWithBit(const uint32_t* bits, uint32_t bit, std::span<uint64_t> words) {
+  const Lanes d;
+  MarkWhere(bits, words, [=](const uint32_t* some) HWY_ATTR {
+    return hn::BitsFromMask(d, hn::TestBit(hn::LoadU(d, some), hn::Set(d, bit)));
+  });
 }
 
 // Each query's first range counts.
@@ -54,13 +84,15 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kernel {
 
 HWY_EXPORT(MarkWithin);
+HWY_EXPORT(MarkAmong);
+HWY_EXPORT(MarkWithBit);
 HWY_EXPORT(MarkPairsWithin);
 
 namespace {
 
 // Combines what mark(leaf, words) sets for each of the test's leaves.
 void MarkBy(const PairTest& test, std::span<uint64_t> words, const auto& mark) {
-  if (test.kind == PairTest::kRank) return mark(test, words);
+  if (!test.is_series()) return mark(test, words);
   const uint64_t undecided = test.kind == PairTest::kAll ? UINT64_MAX : 0;
   std::ranges::fill(words, undecided);
   uint64_t more[kMostCellRows / kPanelRows];
@@ -77,37 +109,69 @@ void MarkBy(const PairTest& test, std::span<uint64_t> words, const auto& mark) {
 
 }  // namespace
 
-bool RankColumns::PassesSeries(const PairTest& test, const RankRange* ranges, uint32_t place) const {
+bool RankColumns::Finds(const PairTest& leaf, const RankRange& range, uint32_t place) const {
+  const uint32_t own = columns[leaf.column][place];
+  if (range.count == 0) return false;
+  if (leaf.kind == PairTest::kAmong) return RankSet(range).Has(own);
+  if ((own & RankBit(range.first)) == 0) return false;
+  const uint32_t start = columns[leaf.column + 1][place];
+  return std::ranges::binary_search(lists.subspan(start + 1, lists[start]), range.first);
+}
+
+bool RankColumns::PassesOther(const PairTest& test, const RankRange* ranges, uint32_t place) const {
+  if (!test.is_series()) return Finds(test, ranges[test.range], place) != test.is_negated;
   // Stopping early would be a branch that cannot be predicted.
   size_t passed = 0;
   for (const PairTest& part : test.parts) passed += Passes(part, ranges, place) ? 1 : 0;
   return passed >= (test.kind == PairTest::kAll ? test.parts.size() : 1);
 }
 
+void RankColumns::MarkFound(const PairTest& leaf, const RankRange& range, uint32_t first,
+                            std::span<uint64_t> words) const {
+  const uint32_t* ranks = columns[leaf.column] + first;
+  if (range.count == 0) return void(std::ranges::fill(words, 0));
+  if (leaf.kind == PairTest::kRank) return HWY_DYNAMIC_DISPATCH(MarkWithin)(ranks, range, words);
+  if (leaf.kind == PairTest::kAmong) return HWY_DYNAMIC_DISPATCH(MarkAmong)(ranks, RankSet(range), words);
+  HWY_DYNAMIC_DISPATCH(MarkWithBit)(ranks, RankBit(range.first), words);
+  for (uint64_t& word : words) {
+    word = BitsWhere(word, [&](int bit) { return Finds(leaf, range, first + bit); });
+    first += kPanelRows;
+  }
+}
+
 void RankColumns::Mark(const PairTest& test, const RankRange* ranges, uint32_t first,
                        std::span<uint64_t> words) const {
   MarkBy(test, words, [&](const PairTest& leaf, std::span<uint64_t> marks) {
-    const RankRange range = ranges[leaf.range];
-    if (range.count == 0) {
-      std::ranges::fill(marks, 0);
-    } else {
-      HWY_DYNAMIC_DISPATCH(MarkWithin)(columns[leaf.column] + first, range, marks);
-    }
+    const RankRange& range = ranges[leaf.range];
+    if (leaf.is_loose() && range.count > 0 && RankSet(range).is_small())
+      return void(std::ranges::fill(marks, UINT64_MAX));
+    MarkFound(leaf, range, first, marks);
+    if (leaf.is_negated) std::ranges::transform(marks, marks.begin(), std::bit_not());
   });
 }
 
 void RankColumns::MarkPairs(const PairCondition& condition, const uint32_t* queries, uint32_t first,
                             std::span<const uint32_t> pairs, std::span<uint64_t> words) const {
   MarkBy(*condition.test, words, [&](const PairTest& leaf, std::span<uint64_t> marks) {
-    HWY_DYNAMIC_DISPATCH(MarkPairsWithin)(columns[leaf.column] + first,
-                                          {condition.ranges.values + leaf.range, condition.ranges.each},
-                                          queries, pairs, marks);
+    if (leaf.kind == PairTest::kRank) {
+      return HWY_DYNAMIC_DISPATCH(MarkPairsWithin)(
+          columns[leaf.column] + first, {condition.ranges.values + leaf.range, condition.ranges.each},
+          queries, pairs, marks);
+    }
+    std::ranges::fill(marks, 0);
+    for (size_t i = 0; i < pairs.size(); ++i) {
+      const RankRange* ranges = condition.ranges[queries[pairs[i] >> 16]].data();
+      marks[i / kPanelRows] |= uint64_t{PassesOther(leaf, ranges, first + (pairs[i] & UINT16_MAX))}
+                               << i % kPanelRows;
+    }
   });
 }
 
-Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, const PackedBase& packed, Pool& pool)
+Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, std::span<const uint32_t> lists,
+             const PackedBase& packed, Pool& pool)
     : with_copies(packed.scales.size()), values_(columns.size()) {
   if (columns.empty()) return;
+  of_rows.lists = of_sample.lists = of_berths.lists = lists;
   pool.ParallelFor(columns.size(), [&](size_t column) {
     const std::span<const uint32_t> ranks = columns[column];
     std::vector<uint32_t>& values = values_[column];

@@ -1,6 +1,7 @@
 #include "table/filter/comparisons.h"
 
 #include <absl/strings/escaping.h>
+#include <arrow/array/util.h>
 #include <arrow/compute/cast.h>
 #include <arrow/compute/exec.h>
 #include <arrow/util/float16.h>
@@ -202,6 +203,8 @@ const char* HintFor(const TypePtr& column) {
   if (column->id() == arrow::Type::FIXED_SIZE_BINARY)
     return "write all its bytes in hexadecimal, in single quotes";
   if (column->id() == arrow::Type::BOOL) return "write TRUE or FALSE, without quotes";
+  if (arrow::is_list(column->id()))
+    return "lists take only IS NULL, IS NOT NULL, and IN without brackets, as in 'x' IN tags";
   return "a column of that type cannot be compared with a value, and takes only IS NULL and IS NOT NULL";
 }
 
@@ -227,6 +230,20 @@ std::optional<compute::Expression> CompareWithDigest(const TypedOperand& column,
 }
 
 }  // namespace
+
+compute::Expression Bound(const compute::Expression& expression, const arrow::Schema& schema) {
+  auto bound = expression.Bind(schema);
+  if (!bound.ok())
+    throw Error(ErrorKind::kUsage, "the filter cannot be evaluated: " + bound.status().message());
+  return *std::move(bound);
+}
+
+std::shared_ptr<arrow::Array> Execute(const compute::Expression& bound, const compute::ExecBatch& batch) {
+  if (batch.length == 0) return Unwrap(arrow::MakeEmptyArray(bound.type()->GetSharedPtr()));
+  const arrow::Datum result = Unwrap(compute::ExecuteScalarExpression(bound, batch));
+  return result.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*result.scalar(), batch.length))
+                            : result.make_array();
+}
 
 compute::Expression Cast(const compute::Expression& value, const TypePtr& type) {
   return compute::call("cast", {value}, compute::CastOptions::Unsafe(type));

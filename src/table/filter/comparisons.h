@@ -23,6 +23,12 @@ struct TypedOperand {
 arrow::compute::Expression Compare(const TypedOperand& left, const std::string& comparison,
                                    const TypedOperand& right);
 
+// Throws kUsage if Arrow has no function for the types.
+arrow::compute::Expression Bound(const arrow::compute::Expression& expression, const arrow::Schema& schema);
+// One value for each row, even of a constant.
+std::shared_ptr<arrow::Array> Execute(const arrow::compute::Expression& bound,
+                                      const arrow::compute::ExecBatch& batch);
+
 // It may round.
 arrow::compute::Expression Cast(const arrow::compute::Expression& value, const TypePtr& type);
 

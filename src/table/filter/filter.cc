@@ -1,6 +1,5 @@
 #include "table/filter/filter.h"
 
-#include <arrow/array/util.h>
 #include <arrow/builder.h>
 #include <arrow/compute/api.h>
 #include <arrow/compute/initialize.h>
@@ -108,15 +107,13 @@ Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types, Fi
   for (size_t i = 0; i < types.size(); ++i) {
     fields.push_back(arrow::field(parsed.columns[i], types[i] ? types[i] : arrow::null()));
   }
-  schema_ = arrow::schema(std::move(fields));
   FilterRoom own_room;
   if (room == nullptr) room = &own_room;
   const Expression unbound = Translate(parsed.condition, /*is_negated=*/false, *room);
   room->TakeFor(unbound);
-  auto bound = unbound.Bind(*schema_);
-  if (!bound.ok())
-    throw Error(ErrorKind::kUsage, "the filter cannot be evaluated: " + bound.status().message());
-  expression_ = *std::move(bound);
+  fields.resize(fields.size() + searches_.size(), arrow::field("", arrow::boolean()));
+  schema_ = arrow::schema(std::move(fields));
+  expression_ = Bound(unbound, *schema_);
 }
 
 uint64_t Filter::BytesFor(const Condition& condition) {
@@ -137,10 +134,9 @@ std::shared_ptr<arrow::BooleanArray> Filter::Evaluate(const arrow::ArrayVector& 
   for (size_t i = 0; i < types_.size(); ++i) {
     batch.values.push_back(types_[i] ? arrow::Datum(columns[i]) : arrow::MakeNullScalar(arrow::null()));
   }
-  const arrow::Datum passes = Unwrap(compute::CallFunction(
-      "coalesce", {Unwrap(compute::ExecuteScalarExpression(expression_, batch)), arrow::Datum(false)}));
-  return std::static_pointer_cast<arrow::BooleanArray>(
-      passes.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*passes.scalar(), rows)) : passes.make_array());
+  for (const ListSearch& search : searches_) batch.values.emplace_back(search.Evaluate(columns));
+  return Unwrap(compute::CallFunction("coalesce", {Execute(expression_, batch), arrow::Datum(false)}))
+      .array_as<arrow::BooleanArray>();
 }
 
 bool Filter::MayPass(std::span<const ValueBounds> bounds) const {
@@ -166,6 +162,8 @@ Expression Filter::Translate(const Condition& condition, bool is_negated, Filter
       return TranslateComparison(operands[0], condition.comparison, operands[1], is_negated, room);
     case Condition::kIn:
       return TranslateIn(operands, is_negated, room);
+    case Condition::kInList:
+      return TranslateInList(operands[0], operands[1], is_negated, room);
     case Condition::kIsNull:
       if (IsUnknown(operands[0])) return compute::literal(!is_negated);
       if (IsNull(operands[0]) || operands[0].kind != Operand::kColumn)
@@ -231,6 +229,15 @@ Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_neg
         compute::call("is_in", {column}, Options(items, is_negated ? Options::EMIT_NULL : Options::SKIP)));
   }
   return Combine("or_kleene", parts);
+}
+
+Expression Filter::TranslateInList(const Operand& value, const Operand& lists, bool is_negated,
+                                   FilterRoom& room) {
+  if (IsUnknown(value) || IsUnknown(lists)) return compute::literal(!is_negated);
+  if (IsNull(lists)) return Null();
+  room.Take(kComparisonBytes);
+  searches_.emplace_back(TypedOperand{value, TypeOf(value)}, TypedOperand{lists, TypeOf(lists)});
+  return compute::field_ref(static_cast<int>(types_.size() + searches_.size() - 1));
 }
 
 Expression Filter::TranslateComparison(const Operand& left, const std::string& comparison,

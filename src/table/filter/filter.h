@@ -10,6 +10,7 @@
 #include "table/file/columns.h"
 #include "table/file/file_reader.h"
 #include "table/filter/filter_room.h"
+#include "table/filter/lists.h"
 #include "table/filter/syntax.h"
 
 namespace nearjoin::table {
@@ -36,6 +37,8 @@ class Filter {
   arrow::compute::Expression Translate(const Condition& condition, bool is_negated, FilterRoom& room);
   arrow::compute::Expression TranslateIn(const std::vector<Operand>& operands, bool is_negated,
                                          FilterRoom& room);
+  arrow::compute::Expression TranslateInList(const Operand& value, const Operand& lists, bool is_negated,
+                                             FilterRoom& room);
   arrow::compute::Expression TranslateComparison(const Operand& left, const std::string& comparison,
                                                  const Operand& right, bool is_negated, FilterRoom& room);
   TypePtr TypeOf(const Operand& operand) const;
@@ -43,6 +46,7 @@ class Filter {
   bool IsNull(const Operand& operand) const;
 
   std::vector<TypePtr> types_;
+  std::vector<ListSearch> searches_;  // Each gives the schema one more column, of its verdicts.
   std::shared_ptr<arrow::Schema> schema_;
   uint64_t largest_set_bytes_ = 0;
   arrow::compute::Expression expression_;

@@ -57,17 +57,19 @@ class Sorter {
     if (!condition.parts.empty()) return SeriesOf(condition, is_negated, must_hold);
 
     const std::vector<Operand>& operands = condition.operands;
-    if (sides >= kScore &&
-        (!must_hold || sides > (kScore | kQuery) || SidesOf(operands.front()) == SidesOf(operands.back()))) {
+    const bool has_lists = condition.kind == Condition::kInList;
+    if (sides >= kScore && (!must_hold || has_lists || sides > (kScore | kQuery) ||
+                            SidesOf(operands.front()) == SidesOf(operands.back()))) {
       throw Error(ErrorKind::kUsage,
                   "--where may compare the score only with a constant or a query's column, in terms that are "
                   "joined to the rest by AND",
                   "as in: score < query.positive * 0.95 AND (base.lang = 'en' OR base.lang = query.lang)");
     }
     const bool is_mirrored = SidesOf(operands[0]) < SidesOf(operands[1]);
-    const Outcomes outcomes = OutcomesOf(condition.comparison, is_mirrored);
+    const Outcomes outcomes = OutcomesOf(has_lists ? "equal" : condition.comparison, is_mirrored);
     PairComparison comparison{operands[is_mirrored ? 1 : 0], operands[is_mirrored ? 0 : 1],
                               is_negated ? ~outcomes : outcomes};
+    if (has_lists) comparison.lists = is_mirrored ? PairComparison::kSubject : PairComparison::kOther;
     if (sides < kScore) return {.kind = PairClause::kOfBoth, .comparison = std::move(comparison)};
     of_score_.push_back(std::move(comparison));
     return {};
@@ -118,9 +120,10 @@ class Sorter {
 
 }  // namespace
 
-size_t PairClause::CountBaseTests() const {
+size_t PairClause::CountBaseTests(size_t of_list) const {
+  if (comparison.lists == PairComparison::kSubject) return of_list;
   size_t count = kind == kOfBase || kind == kOfBoth ? 1 : 0;
-  for (const PairClause& part : parts) count += part.CountBaseTests();
+  for (const PairClause& part : parts) count += part.CountBaseTests(of_list);
   return count;
 }
 

@@ -14,17 +14,21 @@ enum Outcome { kLess, kEqual, kGreater, kUnordered, kOutcomes };
 using Outcomes = std::bitset<kOutcomes>;
 
 // It is true if the subject stands to the other in one of these ways.
+// Where one of them has lists, the outcomes are those of = for IN, and those of != for NOT IN.
 struct PairComparison {
+  enum Lists { kNeither, kSubject, kOther };
+
   Operand subject;
   Operand other;
   Outcomes outcomes;
+  Lists lists = kNeither;
 };
 
 struct PairClause {
   enum Kind { kAll, kAny, kOfQuery, kOfBase, kOfBoth };
 
-  // How many of its leaves look at a base row.
-  size_t CountBaseTests() const;
+  // How many of its leaves look at a base row. One that looks IN its list counts as `of_list`.
+  size_t CountBaseTests(size_t of_list) const;
 
   Kind kind = kAll;
   std::vector<PairClause> parts;  // Of kAll and kAny.

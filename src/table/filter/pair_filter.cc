@@ -196,21 +196,39 @@ std::optional<std::pair<Expression, Expression>> PairFilter::Align(const PairCom
   const auto type_of = [&](const Operand& operand) {
     return operand.kind == Operand::kColumn ? types_[operand.column] : nullptr;
   };
-  const auto& [subject, other, outcomes] = comparison;
-  for (const TypePtr& type : {type_of(subject), type_of(other)}) {
-    if (type ? type->id() == arrow::Type::NA : other.kind == Operand::kNull) return std::nullopt;
+  TypedOperand subject{comparison.subject, type_of(comparison.subject)};
+  TypedOperand other{comparison.other, type_of(comparison.other)};
+  const auto is_null = [](const TypedOperand& side) {
+    return side.column_type ? side.column_type->id() == arrow::Type::NA : side.operand.kind == Operand::kNull;
+  };
+  auto schema = schema_;
+  if (comparison.lists != PairComparison::kNeither) {
+    TypedOperand& lists = comparison.lists == PairComparison::kSubject ? subject : other;
+    if (is_null(lists)) return std::nullopt;
+    lists.column_type = ElementType(lists);
+    schema = Unwrap(schema->SetField(static_cast<int>(lists.operand.column),
+                                     arrow::field(lists.operand.text, lists.column_type)));
+    // An empty list has a verdict even on a null.
+    const Expression null = compute::literal(arrow::MakeNullScalar(arrow::int64()));
+    if (is_null(subject) || is_null(other)) return std::pair(null, null);
   }
-  const Expression both =
-      Unwrap(Compare({subject, type_of(subject)}, "equal", {other, type_of(other)}).Bind(*schema_));
+  if (is_null(subject) || is_null(other)) return std::nullopt;
+  const Expression both = Bound(Compare(subject, "equal", other), *schema);
   room.TakeFor(both);
   return std::pair(both.call()->arguments[0], both.call()->arguments[1]);
 }
 
 std::shared_ptr<arrow::Array> PairFilter::Values::Of(const Expression& aligned) const {
-  if (rows == 0) return Unwrap(arrow::MakeEmptyArray(aligned.type()->GetSharedPtr()));
-  const arrow::Datum result = Unwrap(compute::ExecuteScalarExpression(aligned, batch));
-  return result.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*result.scalar(), rows))
-                            : result.make_array();
+  return Execute(aligned, batch);
+}
+
+std::shared_ptr<arrow::Array> PairFilter::Values::Of(const Expression& aligned, size_t term,
+                                                     const Lists& lists) const {
+  compute::ExecBatch elements(
+      std::vector<arrow::Datum>(of_terms.size(), arrow::MakeNullScalar(arrow::null())),
+      lists.elements()->length());
+  elements.values[term] = lists.elements();
+  return Execute(aligned, elements);
 }
 
 }  // namespace nearjoin::table

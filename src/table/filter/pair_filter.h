@@ -20,6 +20,9 @@ class PairFilter {
   struct Values {
     // Of a side of Align.
     std::shared_ptr<arrow::Array> Of(const arrow::compute::Expression& aligned) const;
+    // The same, where the side has the elements of that term's lists.
+    std::shared_ptr<arrow::Array> Of(const arrow::compute::Expression& aligned, size_t term,
+                                     const Lists& lists) const;
 
     arrow::ArrayVector of_terms;
     int64_t rows = 0;
@@ -51,7 +54,7 @@ class PairFilter {
   Filter Whole() const { return {parsed_->filter, types_}; }
   Part PartOf(const Condition& condition, FilterRoom& room) const;
 
-  // The subject and the other in one type. Nothing if either is always null.
+  // The subject and the other in one type. Nothing if the comparison is always null.
   std::optional<std::pair<arrow::compute::Expression, arrow::compute::Expression>> Align(
       const PairComparison& comparison, FilterRoom& room) const;
 

@@ -110,12 +110,7 @@ class Parser {
       if (!TakeWord("NULL")) Refuse("NULL");
       predicate.kind = Condition::kIsNull;
     } else if (TakeWord("IN")) {
-      predicate.kind = Condition::kIn;
-      if (!Take("(")) Refuse("a list in brackets");
-      do {
-        predicate.operands.push_back(TakeOperand());
-      } while (Take(","));
-      if (!Take(")")) Refuse("a comma or a closing bracket");
+      TakeList(predicate);
     } else if (TakeWord("BETWEEN")) {
       predicate = {.parts = {Comparison(subject, "greater_equal", TakeOperand())}};
       if (!TakeWord("AND")) Refuse("AND");
@@ -126,6 +121,18 @@ class Parser {
       predicate = Comparison(subject, "equal", {Operand::kBoolean, "true"});
     }
     return is_negated ? Negated(std::move(predicate)) : predicate;
+  }
+
+  void TakeList(Condition& in) {
+    in.kind = Take("(") ? Condition::kIn : Condition::kInList;
+    const std::string_view start = rest_;
+    do {
+      in.operands.push_back(TakeOperand());
+    } while (in.kind == Condition::kIn && Take(","));
+    if (in.kind == Condition::kIn && !Take(")")) Refuse("a comma or a closing bracket");
+    if (in.kind == Condition::kIn || in.operands[1].kind == Operand::kColumn) return;
+    rest_ = start;
+    Refuse("a list in brackets, or a column of lists");
   }
 
   Operand TakeOperand() {
@@ -322,6 +329,11 @@ std::shared_ptr<const ParsedFilter> SharedFilter(const std::string& text) {
 std::shared_ptr<const ParsedPairFilter> ParsePairFilter(const std::string& text) {
   return SharedByKey<ParsedPairFilter>(
       text, [&] { return std::make_shared<ParsedPairFilter>(Parser(text, /*is_of_pairs=*/true).Parse()); });
+}
+
+bool LooksIn(const Condition& condition, size_t column) {
+  return (condition.kind == Condition::kInList && condition.operands[1].column == column) ||
+         std::ranges::any_of(condition.parts, [&](const Condition& part) { return LooksIn(part, column); });
 }
 
 ParsedFilter FilterOf(Condition part) {

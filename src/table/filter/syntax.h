@@ -18,11 +18,12 @@ struct Operand {
 };
 
 struct Condition {
-  enum Kind { kAnd, kOr, kNot, kCompare, kIn, kIsNull };
+  enum Kind { kAnd, kOr, kNot, kCompare, kIn, kInList, kIsNull };
 
   Kind kind = kAnd;
   std::vector<Condition> parts;   // Of kAnd, kOr and kNot.
   std::vector<Operand> operands;  // Of the others. Under kIn, the first is looked for among the rest.
+                                  // Under kInList, it is looked for in the second, a column of lists.
   std::string comparison;         // Arrow's name for it, such as less_equal.
 };
 
@@ -61,6 +62,9 @@ ParsedFilter ParseFilter(const std::string& text);
 // All who hold the result for one text share it.
 std::shared_ptr<const ParsedFilter> SharedFilter(const std::string& text);
 std::shared_ptr<const ParsedPairFilter> ParsePairFilter(const std::string& text);
+
+// Whether it looks at the elements of that column's lists.
+bool LooksIn(const Condition& condition, size_t column);
 
 // A part of a filter as one of its own, with only the columns that it names.
 ParsedFilter FilterOf(Condition part);

@@ -134,7 +134,11 @@ class ConditionFolders {
 
  private:
   struct Column {
-    bool is_text() const { return arrow::is_string(field->type()->id()); }
+    // Lists are compared by their elements.
+    table::TypePtr type() const {
+      return arrow::is_list(field->type()->id()) ? field->type()->field(0)->type() : field->type();
+    }
+    bool is_text() const { return arrow::is_string(type()->id()); }
 
     std::shared_ptr<arrow::Field> field;
     size_t place = 0;  // Among its table's attributes.
@@ -197,7 +201,7 @@ class ConditionFolders {
     // A filter may have left only folders of nulls.
     for (const auto& [column, other, is_ordering, by_spelling] : comparisons_) {
       if (types.contains(&column) && column.texts.empty())
-        column.field = column.field->WithType(other.field->type());
+        column.field = column.field->WithType(other.type());
     }
   }
 
@@ -229,7 +233,7 @@ class ConditionFolders {
         table::RequireSameAsText(column.field->name(), column.texts,
                                  other.is_folders ? other.texts : column.texts, is_ordering);
       }
-    } else if (by_spelling && table::IsNumber(column.field->type()) && table::IsNumber(other.field->type())) {
+    } else if (by_spelling && table::IsNumber(column.field->type()) && table::IsNumber(other.type())) {
       RequireSpelledAlike(column, other, is_ordering);
     }
   }

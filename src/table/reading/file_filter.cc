@@ -15,17 +15,19 @@
 namespace nearjoin::table {
 namespace {
 
-// A filter can ask of a list only whether it is null.
-std::optional<std::vector<bool>> ValidityOfLists(const TableFile& file, const arrow::Field& column,
-                                                 uint64_t first = 0, uint64_t count = 0) {
-  const int stored = arrow::is_list(column.type()->id()) ? file.Find(column.name()) : -1;
-  return stored < 0 ? std::nullopt : file.reader().ReadValidity(stored, first, count);
+// The column's number if the filter asks of its lists only whether they are null, and the file tells that
+// without their values. Otherwise -1.
+int FindBareLists(const ParsedFilter& parsed, size_t place, const TableFile& file,
+                  const arrow::Field& column) {
+  if (!arrow::is_list(column.type()->id()) || LooksIn(parsed.condition, place)) return -1;
+  const int stored = file.Find(column.name());
+  return stored >= 0 && file.reader().ReadValidity(stored, 0, 0) ? stored : -1;
 }
 
-// Lists may come without their values.
-std::shared_ptr<arrow::Array> ValuesToTest(const TableFile& file, const arrow::Field& column, uint64_t first,
-                                           uint64_t count) {
-  const auto validity = ValidityOfLists(file, column, first, count);
+std::shared_ptr<arrow::Array> ValuesToTest(const ParsedFilter& parsed, size_t place, const TableFile& file,
+                                           const arrow::Field& column, uint64_t first, uint64_t count) {
+  const int stored = FindBareLists(parsed, place, file, column);
+  const auto validity = stored < 0 ? std::nullopt : file.reader().ReadValidity(stored, first, count);
   if (!validity) return file.ReadAttribute(column, first, count);
   const auto lists = Expect(arrow::MakeBuilder(column.type()));
   for (const bool is_valid : *validity) Expect(is_valid ? lists->AppendEmptyValue() : lists->AppendNull());
@@ -42,7 +44,8 @@ arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& de
     } else if (const int stored = file.Find(name); stored >= 0) {
       column = file.reader().field(stored);
     }
-    if (ValidityOfLists(file, *column)) column = column->WithType(WithoutFixedLists(column->type()));
+    if (FindBareLists(parsed, columns.size(), file, *column) >= 0)
+      column = column->WithType(WithoutFixedLists(column->type()));
     columns.push_back(column->WithType(HeldType(column->type())));
   }
   return columns;
@@ -73,7 +76,8 @@ std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64
     file_.reader().KeepPages(keeps_pages);
     try {
       arrow::ArrayVector values;
-      for (const auto& column : columns_) values.push_back(ValuesToTest(file_, *column, first + done, rows));
+      for (const auto& column : columns_)
+        values.push_back(ValuesToTest(*parsed_, values.size(), file_, *column, first + done, rows));
       verdicts.push_back(filter_->Evaluate(values, rows));
       done += rows;
     } catch (const NoRoom&) {
@@ -88,8 +92,9 @@ uint32_t FileFilter::StepRows() const {
   constexpr uint64_t kNarrowRowBytes = 64;
   constexpr uint64_t kStepBytes = kUsualDecodingBytes / 2;
   SurveyRequest request;
-  for (const auto& column : columns_) {
-    if (const int stored = file_.Find(column->name()); stored >= 0 && !ValidityOfLists(file_, *column))
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const int stored = file_.Find(columns_[i]->name());
+    if (stored >= 0 && FindBareLists(*parsed_, i, file_, *columns_[i]) < 0)
       request.attribute_columns.push_back(stored);
   }
   const uint64_t row_bytes = file_.reader().TakeSurvey(request).attribute_bytes / file_.reader().rows();
