@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "base/arithmetic.h"
 #include "base/reading_room.h"
@@ -242,6 +243,30 @@ class IpcFile : public FileReader {
     return loaded->column_data(0);
   }
 
+  // Arrow decompresses all of a column. But a batch holds a struct just as it would an empty one with the
+  // fields as columns after it, and so Arrow is told that. Only a dictionary needs its true place.
+  std::shared_ptr<arrow::ArrayData> LayOutAlone(const Frame& batch, std::span<const int> places) {
+    arrow::ipc::IpcReadOptions options{.memory_pool = CountedPool(), .use_threads = false};
+    arrow::FieldVector opened;
+    for (const arrow::FieldVector* fields = &schema_->fields(); const int place : places) {
+      if (!opened.empty()) opened.back() = opened.back()->WithType(arrow::struct_(arrow::FieldVector()));
+      opened.insert(opened.end(), fields->begin(), fields->begin() + place + 1);
+      options.included_fields.push_back(static_cast<int>(opened.size() - 1));
+      fields = &(*fields)[place]->type()->fields();
+    }
+    if (places.size() == 1 || batch.is_plain ||
+        arrow::ipc::DictionaryFieldMapper(arrow::Schema({opened.back()})).num_dicts() > 0)
+      return Alone(*LayOut(batch, places[0]), places.subspan(1));
+    const arrow::ipc::DictionaryMemo none;
+    const auto message = Expect(Message::Open(batch.message->metadata(), BodyOf(batch).buffer()));
+    const auto loaded = Expect(arrow::ipc::ReadRecordBatch(*message, arrow::schema(opened), &none, options));
+    std::shared_ptr<arrow::ArrayData> array;
+    for (const auto& outer : loaded->column_data() | std::views::reverse)
+      array = array ? WithOnlyChild(*outer, array) : outer;
+    Expect(array->length == loaded->num_rows(), "a column has more or fewer rows than its batch");
+    return array;
+  }
+
   // The last seek point at or before a row.
   int PointAt(uint64_t row) const {
     const auto& before = points_[kBatches].before();
@@ -277,7 +302,7 @@ class IpcFile : public FileReader {
       if (const uint64_t from = std::max(row, begin), to = std::min(row + frame.rows, end); from < to) {
         DropBodies(0, offset - std::min(offset, BytesTogether()));
         DropBodies(offset + BytesTogether(), UINT64_MAX);
-        const auto array = Alone(*LayOut(frame, places[0]), std::span(places).subspan(1));
+        const auto array = LayOutAlone(frame, places);
         visit(Piece{BodyOf(frame), *array, places.size() - 1, from - row, to - from, from});
       }
       offset = frame.end();

@@ -68,7 +68,7 @@ def write_duckdb(table, path):
 
 
 WRITERS = {
-    "parquet": lambda table, path: pq.write_table(table, path, row_group_size=70),
+    "parquet": lambda table, path: pq.write_table(table, path, row_group_size=90),
     "small pages": lambda table, path: pq.write_table(
         table, path, data_page_size=1, write_batch_size=7, data_page_version="2.0", store_schema=False
     ),
@@ -239,3 +239,71 @@ def test_an_index_of_fields_is_refreshed_and_narrowed(nearjoin, join, tmp_path, 
         )
         assert read_table(tmp_path / "out").column_names[4] == "base_shop_tags"
     nearjoin.run("explain", *join[1:], *words)
+
+
+def in_structs(table, depth, nullable):
+    """Each struct has a field of a dictionary and one of views before the next."""
+    others = {"kind": pa.array(["k"] * len(table)).dictionary_encode()}
+    others["view"] = pa.array(["longer than twelve bytes"] * len(table), pa.string_view())
+    for _ in range(depth):
+        table = pa.table({**others, **dict(zip(table.column_names, table.columns, strict=True))})
+        fields = [field.with_nullable(nullable) for field in table.schema]
+        inner = pa.StructArray.from_arrays(
+            [column.combine_chunks() for column in table.columns], fields=fields
+        )
+        table = pa.table({"s": inner})
+    return table
+
+
+@pytest.mark.parametrize("writer", ["parquet", "arrow", "lz4"])
+@pytest.mark.parametrize(("depth", "nullable"), [(1, False), (2, True), (20, True)])
+def test_fields_of_every_type_are_read_as_columns_are(nearjoin, join, tmp_path, writer, depth, nullable):
+    vectors = np.random.default_rng(0).normal(size=(90, 4)).astype(np.float32)
+    sparse = {
+        "type": pa.int8(),
+        "size": pa.int32(),
+        "indices": pa.list_(pa.int32()),
+        "values": pa.list_(pa.float64()),
+    }
+    forms = {
+        "fixed": make_table(vectors)["vector"],
+        "shaped": [[row] for row in vectors],
+        "tensor": pa.FixedShapeTensorArray.from_numpy_ndarray(vectors),
+        "spark": pa.array([(0, 4, [0, 1, 2, 3], row.tolist()) for row in vectors], pa.struct(sparse)),
+        "packed": [row.tobytes() for row in vectors],
+    }
+    carried = {
+        "word": pa.array(list("abc") * 30).dictionary_encode(),
+        "time": pa.array(range(90), pa.timestamp("ms", "Europe/Paris")),
+        "pairs": pa.array([[("k", row)] for row in range(90)], pa.map_(pa.string(), pa.int8())),
+        "points": [[{"x": row, "y": "y"}] for row in range(90)],
+    }
+    flat = pa.table({"id": pa.array([bytes([row] * 16) for row in range(90)], pa.uuid()), **forms, **carried})
+    pq.write_table(make_table(vectors[:5]), tmp_path / "queries")
+    for form in forms:
+        results = []
+        for table, path in ((flat, ""), (in_structs(flat, depth, nullable), "s." * depth)):
+            WRITERS[writer](table, tmp_path / "base")
+            words = ["--base-id-column", f"{path}id", "--base-vector-column", path + form]
+            words += ["--base-columns", ",".join(path + name for name in carried)]
+            words += (
+                ["--vector-type", "float32", "--query-vector-column", "packed"] if form == "packed" else []
+            )
+            if form == "packed":
+                pq.write_table(make_table(vectors, packed=forms["packed"]), tmp_path / "queries")
+            nearjoin.run(*join[:-1], tmp_path / "out.parquet", *words)
+            results.append(
+                (read_rows(tmp_path / "out.parquet"), pq.read_schema(tmp_path / "out.parquet").types)
+            )
+        assert results[0] == results[1], form
+
+
+def test_fields_lie_beside_a_pandas_index(nearjoin, join, tmp_path):
+    nested, flat = tables(50, 1)
+    frame = nested.select(["item"]).to_pandas().rename_axis("id")
+    for name in ("queries", "base"):
+        frame.to_parquet(tmp_path / name)
+    nearjoin.run(
+        *join, *IN_STRUCTS[2:], "--base-columns", "item.key", "--base-where", "item.key < 9 AND id > 2"
+    )
+    assert read_rows(tmp_path / "out") == brute_force(flat, flat.slice(3, 6), 20, base_columns=["id"])
