@@ -4,6 +4,7 @@
 #include "base/reading_room.h"
 #include "cluster/nodes.h"
 #include "node/machine.h"
+#include "plan/folders.h"
 #include "store/deadline.h"
 
 namespace nearjoin {
@@ -41,12 +42,14 @@ Client ConnectToCluster(const ClusterSettings& settings) {
            .patience_seconds = settings.patience_seconds}};
 }
 
-Client StartInProcess(const std::string& state_url, const MachineSettings& settings,
+Client StartInProcess(const JobSpec& spec, const MachineSettings& settings,
                       std::optional<double> patience_seconds) {
   const MachineSettings machine = ClaimMachine(settings);
   const Address coordinator = "coordinator";
   SetDeadlines(Deadlines::kOnBuckets);
-  Host& host = StartHost({.threads = machine.threads, .scratch = machine.scratch});
+  const std::string state_url = LocalStateUrl(spec);
+  Host& host =
+      StartHost({.threads = machine.threads, .scratch = machine.scratch, .held = {spec.out(), state_url}});
   host.InterruptOnCtrlC();
   host.Add(coordinator, [&](Runtime& runtime) {
     return MakeCoordinator(runtime, {.state_url = state_url, .alone = true, .expected_workers = 1});

@@ -18,7 +18,7 @@ MachineSettings ClaimMachine(MachineSettings settings);
 // With both, Ctrl-C throws Interrupted from the client's calls.
 Client ConnectToCluster(const ClusterSettings& settings);
 // Runs a coordinator and a worker in this process.
-Client StartInProcess(const std::string& state_url, const MachineSettings& settings,
+Client StartInProcess(const JobSpec& spec, const MachineSettings& settings,
                       std::optional<double> patience_seconds);
 
 }  // namespace nearjoin

@@ -102,8 +102,7 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console
 }
 
 void RunInProcess(const JobSettings& settings, Console& console) {
-  Client client =
-      StartInProcess(LocalStateUrl(settings.spec), settings.machine, settings.cluster.patience_seconds);
+  Client client = StartInProcess(settings.spec, settings.machine, settings.cluster.patience_seconds);
   const char* hint = "run the same command again to go on from here";
   std::optional<JobStatus> status;
   try {

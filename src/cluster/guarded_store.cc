@@ -117,16 +117,16 @@ void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
   Guard(url, [&] { return store_.PutUnsynced(url, bytes), true; });
 }
 
+void GuardedStore::PutOnce(const std::string& url, std::string_view bytes) {
+  Guard(url, [&] { return store_.PutOnce(url, bytes), true; });
+}
+
 bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   const bool is_new = Guard(url, [&] { return store_.PutIfAbsent(url, bytes); });
-  // The leader looks for a worker's parts itself.
-  if (!is_new || IsS3(url) || !IsGuarded() || role_ == Role::kWorker) return is_new;
-  // This write decides something. An output may have gone with the same share, and a share may have gone and
-  // come back since the first check.
-  const bool is_record = IsWithin(url, state_url_);
-  if (!is_record) Prove();
+  if (!is_new || !IsWithin(url, state_url_) || !IsGuarded() || role_ == Role::kWorker) return is_new;
+  // This write decides something, and the share may have gone and come back since the first check.
   RunProof([&] {
-    if ((is_record ? store_.Get(url) : Get(url)) != bytes)
+    if (store_.Get(url) != bytes)
       throw Error(ErrorKind::kInput, std::format("{} was written, yet is not there", url));
   });
   return true;

@@ -52,6 +52,7 @@ class GuardedStore final : public Store {
   void ReadExcerpts(const std::vector<Excerpts>& all) override;
   void Put(const std::string& url, std::string_view bytes) override;
   void PutUnsynced(const std::string& url, std::string_view bytes) override;
+  void PutOnce(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
   std::unique_ptr<Upload> StartUpload(const std::string& url) override;
   void RequireSafeUpload(const std::string& folder, uint64_t bytes) override {
@@ -60,6 +61,8 @@ class GuardedStore final : public Store {
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
   void DeleteEmptyFolders(const std::string& folder) override;
+  // The view has no guard, so it is not for the records.
+  std::shared_ptr<Store> Hold(const std::string& folder) override { return store_.Hold(folder); }
   uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
   std::string UnansweredUrl() const override { return store_.UnansweredUrl(); }
 

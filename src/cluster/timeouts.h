@@ -37,7 +37,8 @@ inline constexpr double kWorkerOpinionSeconds = 32 * kBeatSeconds;  // Enough fo
 inline constexpr double kQueuePollSeconds = 8 * kBeatSeconds;
 inline constexpr double kWaitingAnswerSeconds = 4 * kBeatSeconds;  // Until a client hears why it waits.
 inline constexpr double kStuckRetrySeconds = 4 * kBeatSeconds;
-inline constexpr double kReliefSeconds = 40 * kBeatSeconds;  // For a standby to take over a stuck job.
+inline constexpr double kReliefSeconds = 40 * kBeatSeconds;         // For a standby to take over a stuck job.
+inline constexpr double kUnknownRetrySeconds = 6 * kReliefSeconds;  // While no client asks how a job ends.
 // For workers to come back, before a job that lacks them gives way or is planned again.
 inline constexpr double kShortageSeconds = 20 * kBeatSeconds;
 // For the next worker to start, before a job that has never had a plan fails for not fitting.

@@ -6,7 +6,6 @@
 #include <regex>
 #include <set>
 
-#include "delta/attempts.h"
 #include "delta/deletion_vector.h"
 #include "delta/doomed.h"
 #include "delta/needs.h"
@@ -20,9 +19,6 @@ namespace {
 
 using Files = std::vector<ObjectInfo>;
 
-// It outlasts a job's marker, and lets the job publish nothing.
-constexpr const char* kWithdrawalMarker = "_withdrawn";
-
 enum class Kind { kData, kVector, kCompanion, kMarker, kForeign };
 
 std::string NameOf(const ObjectInfo& file) { return file.url.substr(file.url.rfind('/') + 1); }
@@ -32,13 +28,13 @@ Kind KindOf(const ObjectInfo& file) {
   static const std::regex data(R"((lists|\d+)[-0-9a-z]*\.pq)");
   static const std::regex companion(
       R"(_manifest\.json|_lists\.bin|_(centroids|(moves|changes)-run-[-0-9a-z]+)\.parquet)");
-  static const std::regex attempt(std::format(R"({}\d+(-\d+)?)", kAttemptPrefix));
+  static const std::regex earlier_note(R"(_withdrawn|_writes_version_\d+(-\d+)?)");
   const std::string name = NameOf(file);
   if (std::regex_match(name, data)) return Kind::kData;
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
   if (std::regex_match(name, companion)) return Kind::kCompanion;
-  if (name == kJobMarkerName || name == kRevivalMarker || name == kWithdrawalMarker ||
-      name == kOrphanMarker || std::regex_match(name, attempt))
+  if (IsOfDraft(file) || name == kRevivalMarker || name == kOrphanMarker ||
+      std::regex_match(name, earlier_note))
     return Kind::kMarker;
   return Kind::kForeign;
 }
@@ -81,20 +77,18 @@ std::map<std::string, Files> ListJobs(Store& store, const std::string& url) {
 }
 
 // The log's word on files that were listed before it was read. It allows for a log that lacks its end.
-class Judge {
+class Log {
  public:
-  Judge(Store& store, const std::string& url)
+  Log(Store& store, const std::string& url)
       : store_(store), state_(ReplayWhatIsThere(store, url, Detail::kFiles).value_or(State{.url = url})) {
     for (const JobTag& tag : JobTags(state_)) versions_.try_emplace(tag.job_id, tag.version);
   }
 
+  const State& state() const { return state_; }
   int64_t version() const { return state_.version; }
   std::optional<int64_t> VersionOf(const std::string& job_id) const {
     const auto found = versions_.find(job_id);
     return found == versions_.end() ? std::nullopt : std::optional(found->second);
-  }
-  bool EntryMayLand(const std::string& job_id, const Files& files) const {
-    return !VersionOf(job_id) && LatestAttempt(files) > version();
   }
 
   void Retain(int64_t oldest) {
@@ -128,8 +122,11 @@ class Judge {
   Needs needs_;
 };
 
-void Delete(Store& store, const Files& files, Pool& pool) {
-  pool.ParallelFor(files.size(), [&](size_t file) { store.Delete(files[file].url); });
+// While any other file of a job is left, its marker shows whose that is.
+void Delete(Store& store, Files files, Pool& pool) {
+  const size_t others = files.size() - std::ranges::stable_partition(files, std::not_fn(IsJobMarker)).size();
+  pool.ParallelFor(others, [&](size_t file) { store.Delete(files[file].url); });
+  pool.ParallelFor(files.size() - others, [&](size_t file) { store.Delete(files[others + file].url); });
 }
 
 void DeleteEmptyFolders(Store& store, const std::string& url, const std::string& job_id) {
@@ -137,21 +134,11 @@ void DeleteEmptyFolders(Store& store, const std::string& url, const std::string&
     store.DeleteEmptyFolders(std::format("{}/{}", url, folder));
 }
 
-void NoteWithdrawal(Store& store, const std::string& url, const std::string& job_id) {
-  if (store.ListNames(std::format("{}/{}", url, DataFolder(job_id))).empty()) return;
-  try {
-    store.Put(std::format("{}/{}/{}", url, CompanionFolder(job_id), kWithdrawalMarker), "");
-  } catch (const Error&) {
-    return;  // A full disk needs the deletion all the more.
-  }
-}
-
 // A running job may keep files of the version that it pinned, all of which are older than its own.
 int64_t NewestFileItMayKeep(const Files& own_files) {
   const auto revives = [](const ObjectInfo& file) { return NameOf(file) == kRevivalMarker; };
   if (std::ranges::any_of(own_files, revives)) return std::numeric_limits<int64_t>::max();
-  if (std::ranges::none_of(own_files, IsJobMarker) && LatestAttempt(own_files) < 0)
-    return std::numeric_limits<int64_t>::min();
+  if (std::ranges::none_of(own_files, IsJobMarker)) return std::numeric_limits<int64_t>::min();
   return std::ranges::min(own_files, {}, &ObjectInfo::modified_ms).modified_ms;
 }
 
@@ -161,12 +148,7 @@ class Cleaner {
       : store_(store), url_(url), options_(options), pool_(pool) {}
 
   Cleaning Run() {
-    // In this order, whatever a job did before it ended is in the log by the time that is read.
     const auto jobs = ListJobs(store_, url_);
-    for (const auto& [job_id, files] : jobs) {
-      if (const auto version = options_.has_ended ? options_.has_ended(job_id, files) : std::nullopt)
-        ended_[job_id] = {*version, std::ranges::any_of(files, ShowsLeftovers)};
-    }
     Cleaning found = FindGarbage(jobs, options_.now_ms);
     if (options_.dry_run) return found;
     if (!found.deleted.empty()) {
@@ -181,34 +163,20 @@ class Cleaner {
   }
 
  private:
-  struct Ended {
-    int64_t version = 0;
-    bool had_probe = false;
-  };
-
   static bool Has(const Files& sorted, const ObjectInfo& file) {
     return std::ranges::binary_search(sorted, file.url, {}, &ObjectInfo::url);
   }
 
-  // A publisher either finds its marker gone and its kept files doomed, or shows in the second look.
+  // A publisher either finds its kept files doomed, or shows in the second look.
   Cleaning DeleteIfStillGarbage(const Files& announced) {
     // The log's times are the store's, and this machine's clock may be ahead of that.
     const int64_t now_ms =
         std::min(options_.now_ms, options_.may_write
                                       ? AnnounceDoomed(store_, url_, announced).value_or(options_.now_ms)
                                       : TimeOfLastEntry());
-    Files job_markers;
-    std::ranges::copy_if(announced, std::back_inserter(job_markers), IsJobMarker);
-    Delete(store_, job_markers, pool_);
-    const auto jobs = ListJobs(store_, url_);
-    for (const auto& [job_id, files] : jobs) {
-      if (std::ranges::any_of(files, IsJobMarker)) ended_.erase(job_id);
-    }
-    Cleaning cleaning = FindGarbage(jobs, now_ms);
+    Cleaning cleaning = FindGarbage(ListJobs(store_, url_), now_ms);
     std::erase_if(cleaning.deleted, [&](const ObjectInfo& file) { return !Has(announced, file); });
     Delete(store_, cleaning.deleted, pool_);
-    std::ranges::copy(job_markers, std::back_inserter(cleaning.deleted));
-    std::ranges::sort(cleaning.deleted, {}, &ObjectInfo::url);
     return cleaning;
   }
 
@@ -228,30 +196,33 @@ class Cleaner {
 
   Cleaning FindGarbage(const std::map<std::string, Files>& jobs, int64_t now_ms) const {
     const int64_t cutoff_ms = now_ms - options_.retention_ms;
-    Judge judge(store_, url_);
-    judge.Retain(OldestRetained(judge.version(), cutoff_ms));
-    for (const int64_t version : options_.versions_in_use()) judge.RetainToo(version);
-
+    Log log(store_, url_);
     Cleaning garbage;
+    std::map<std::string, Fate> fates;
     int64_t keepable_until_ms = std::numeric_limits<int64_t>::min();
     for (const auto& [job_id, files] : jobs) {
-      const auto ended = ended_.find(job_id);
-      if (judge.VersionOf(job_id) || (ended != ended_.end() && ended->second.version <= judge.version() &&
-                                      !judge.EntryMayLand(job_id, files)))
-        continue;
+      const bool is_in_log = log.VersionOf(job_id).has_value();
+      Fate& fate = fates[job_id];
+      if (!is_in_log || std::ranges::any_of(files, IsJobMarker))
+        fate = options_.judge(job_id, files, log.state());
+      if (is_in_log) fate = {.unneeded_parts_go = true, .marker_goes = fate.marker_goes};
+      fate.parts_go |= fate.marker_goes && std::ranges::all_of(files, IsOfDraft);
+      if (is_in_log || fate.parts_go) continue;
       garbage.unfinished_jobs.push_back(job_id);
       if (!options_.jobs_keep_files) continue;
       // With no announcement, nothing stops it from bringing any file back.
       keepable_until_ms = options_.may_write ? std::max(keepable_until_ms, NewestFileItMayKeep(files))
                                              : std::numeric_limits<int64_t>::max();
     }
+    log.Retain(OldestRetained(log.version(), cutoff_ms));
+    for (const int64_t version : options_.versions_in_use()) log.RetainToo(version);
     for (const auto& [job_id, files] : jobs) {
-      if (std::ranges::binary_search(garbage.unfinished_jobs, job_id)) continue;
-      // Only a marker shows that the job was never published. Other new files may be those of a restore.
-      const bool was_never_published = !judge.VersionOf(job_id) && ended_.at(job_id).had_probe;
+      const Fate& fate = fates.at(job_id);
       for (const ObjectInfo& file : files) {
         const bool is_old = file.modified_ms <= cutoff_ms && file.modified_ms > keepable_until_ms;
-        if ((was_never_published || is_old) && !judge.IsNeeded(job_id, file)) garbage.deleted.push_back(file);
+        const bool goes =
+            IsJobMarker(file) ? fate.marker_goes : fate.parts_go || (fate.unneeded_parts_go && is_old);
+        if (goes && !log.IsNeeded(job_id, file)) garbage.deleted.push_back(file);
       }
     }
     std::ranges::sort(garbage.deleted, {}, &ObjectInfo::url);
@@ -262,14 +233,13 @@ class Cleaner {
   const std::string& url_;
   const CleanOptions& options_;
   Pool& pool_;
-  std::map<std::string, Ended> ended_;
 };
 
 }  // namespace
 
 bool IsJobMarker(const ObjectInfo& file) { return NameOf(file) == kJobMarkerName; }
 
-bool ShowsLeftovers(const ObjectInfo& file) { return IsJobMarker(file) || NameOf(file) == kWithdrawalMarker; }
+bool IsOfDraft(const ObjectInfo& file) { return IsJobMarker(file) || NameOf(file) == kProbeName; }
 
 Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool) {
   PinOutput(store, url);
@@ -277,33 +247,20 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 }
 
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
-                     Pool& pool, bool is_committed) {
-  Files job_markers = ListOwn(store, url, CompanionFolder(job_id));
-  const bool has_leftovers = std::ranges::any_of(job_markers, ShowsLeftovers);
-  const int64_t attempt = LatestAttempt(job_markers);
-  std::erase_if(job_markers, std::not_fn(IsJobMarker));
-  if (!job_markers.empty() && attempt < 0) NoteWithdrawal(store, url, job_id);
-  Delete(store, job_markers, pool);
+                     const Judge& judge, Pool& pool) {
   Files files = ListOwn(store, url, DataFolder(job_id));
   std::ranges::move(ListOwn(store, url, CompanionFolder(job_id)), std::back_inserter(files));
-  const bool may_delete =
-      files.empty() || Parsing(url, [&] {
-        Judge judge(store, url);
-        const auto version = judge.VersionOf(job_id);
-        // Without its marker, the job may have been published in a log that is not all here.
-        if ((!version && !has_leftovers) || judge.EntryMayLand(job_id, files)) return false;
-        // A share that is away for a moment may hide both the later list of notes and the log.
-        if (!version && (is_committed || attempt > judge.version())) return false;
-        judge.Retain(version.value_or(pinned_version + 1));
-        std::erase_if(files, [&](const ObjectInfo& file) { return judge.IsNeeded(job_id, file); });
-        return true;
-      });
-  if (!may_delete) return;
-  // While any part is left, the markers say that its job is unfinished.
-  const auto markers = std::ranges::stable_partition(
-      files, [](const ObjectInfo& file) { return KindOf(file) != Kind::kMarker; });
-  Delete(store, {files.begin(), markers.begin()}, pool);
-  Delete(store, {markers.begin(), markers.end()}, pool);
+  Parsing(url, [&] {
+    if (files.empty()) return;
+    Log log(store, url);
+    const Fate fate = judge(job_id, files, log.state());
+    log.Retain(log.VersionOf(job_id).value_or(pinned_version + 1));
+    std::erase_if(files, [&](const ObjectInfo& file) {
+      const bool goes = IsJobMarker(file) ? fate.marker_goes : fate.parts_go || fate.unneeded_parts_go;
+      return !goes || log.IsNeeded(job_id, file);
+    });
+  });
+  Delete(store, files, pool);
   DeleteEmptyFolders(store, url, job_id);
 }
 

@@ -1,5 +1,5 @@
-// Every deletion of a table's files. The log is the judge: whatever a caller believes of a job, a file stays
-// if a retained version names it, if it may still be published, or if no job would have written it.
+// Every deletion of a table's files. Whatever a caller believes of a job, a file stays if a retained version
+// names it, or if no job would have written it.
 #pragma once
 
 #include <cstdint>
@@ -11,9 +11,20 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "delta/actions.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
+
+// What may go of one job's files.
+struct Fate {
+  bool parts_go = false;           // It is in no version, and never will be.
+  bool unneeded_parts_go = false;  // It is in the log.
+  bool marker_goes = false;
+};
+// Gets the job's files, and the log as it was after those were listed.
+using Judge =
+    std::function<Fate(const std::string& job_id, std::span<const ObjectInfo> files, const State& log)>;
 
 struct CleanOptions {
   int64_t retention_ms = 0;  // A version stays readable for this long after it was replaced.
@@ -21,10 +32,8 @@ struct CleanOptions {
   bool dry_run = false;
   bool may_write = true;        // Otherwise it deletes only what is safe without a write, as on a full disk.
   bool jobs_keep_files = true;  // Of the versions that they pinned, as a refresh does.
-  // If the job with these files has ended, a version that the log must have reached in order to show whether
-  // it was published. Without it, every job that is not in the log counts as still running.
-  std::function<std::optional<int64_t>(const std::string& job_id, std::span<const ObjectInfo> files)>
-      has_ended;
+  // For each job that has a marker, or that the log lacks. By default those count as still running.
+  Judge judge = [](const auto&... /*job*/) { return Fate(); };
   // The oldest version that some unfinished job reads.
   std::function<std::optional<int64_t>()> oldest_in_use;
   // Further versions to keep, without those between them.
@@ -41,15 +50,14 @@ struct Cleaning {
 // files alone. Throws kUsage where PinOutput does.
 Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool);
 
-// Keeps a job that began at `pinned_version` from writing any new log entry, and deletes those of its files
-// that no version has or can get. Any that are in doubt are left to Clean. If it is cut short, either takes
-// it up. If the job `is_committed`, a log that lacks it proves nothing.
+// Deletes those files of one job that its judge lets go, and that no version has. If it is cut short, either
+// call takes it up.
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
-                     Pool& pool, bool is_committed = false);
+                     const Judge& judge, Pool& pool);
 
 // Whether it is a job's marker, without which the job cannot publish.
 bool IsJobMarker(const ObjectInfo& file);
-// Whether it shows that its job's leftovers have yet to be deleted.
-bool ShowsLeftovers(const ObjectInfo& file);
+// Whether a job may have written it before it was accepted.
+bool IsOfDraft(const ObjectInfo& file);
 
 }  // namespace nearjoin::delta

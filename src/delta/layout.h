@@ -17,6 +17,8 @@ inline constexpr const char* kCompanionRoot = "_data";
 inline constexpr const char* kStateFolder = "_nearjoin";
 // Lists of the files that a clean-up is about to delete.
 inline constexpr const char* kDoomedFolder = "_data/.doomed";
+// The verdicts of all runs, which stay for good. See job/ending_rules.h.
+inline constexpr const char* kVerdictFolder = "_data/.verdicts";
 // How the notes of job/readers.h begin.
 inline constexpr const char* kReadingNoteStem = "_data/.version-";
 // Makes plain Parquet readers fail on the folder, where they would silently mix its versions.
@@ -24,6 +26,9 @@ inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
 
 // Among a job's companions: it wrote parts while its marker was gone, and perhaps its records too.
 inline constexpr const char* kOrphanMarker = "_lost_its_marker";
+
+// Among a job's companions, until it has its marker: it tests the store's clock and its put-if-absent.
+inline constexpr const char* kProbeName = "_clock.probe";
 
 // A table property: the CompanionFolder whose files with a leading underscore belong to this version.
 inline constexpr const char* kCompanionsProperty = "nearjoin.companions";

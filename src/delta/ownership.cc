@@ -83,14 +83,6 @@ std::vector<JobTag> JobTags(const State& state) {
   return tags;
 }
 
-std::optional<JobTag> LatestTag(const State& state, const std::string& partition_value) {
-  std::optional<JobTag> latest;
-  for (JobTag& tag : JobTags(state)) {
-    if (tag.partition_value == partition_value) latest = std::move(tag);
-  }
-  return latest;
-}
-
 bool HasMarker(Store& store, const std::string& url, const std::string& job_id) {
   return std::ranges::any_of(store.List(std::format("{}/{}", url, CompanionFolder(job_id))),
                              [](const ObjectInfo& file) { return file.url.ends_with(kJobMarkerName); });

@@ -48,8 +48,6 @@ Json LastingTransaction(const std::string& application, int64_t version);
 std::string UndoingOf(const std::string& job_id);
 // In order of version.
 std::vector<JobTag> JobTags(const State& state);
-// Of the last job that wrote this partition, or the whole table.
-std::optional<JobTag> LatestTag(const State& state, const std::string& partition_value);
 
 // A job has one in the table until it ends.
 bool HasMarker(Store& store, const std::string& url, const std::string& job_id);

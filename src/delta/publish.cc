@@ -303,23 +303,6 @@ void SecureLastEntry(Store& store, const std::string& url, const State& state) {
   if (HasMarker(store, url, tags.back().job_id)) SecureEntry(store, url, state, state.version);
 }
 
-std::optional<int64_t> VersionInLog(Store& store, const std::string& url, const State& state,
-                                    const Publication& publication) {
-  for (const JobTag& tag : JobTags(state)) {
-    if (tag.job_id != publication.job_id) continue;
-    if (tag.version <= publication.pinned_version && tag.submitted_us != publication.submitted_us) continue;
-    SecureEntry(store, url, state, tag.version);
-    return tag.version;
-  }
-  return std::nullopt;
-}
-
-bool IsSuperseded(const State& state, const Publication& publication) {
-  const auto latest = LatestTag(state, publication.partition_value);
-  return latest && latest->submitted_us > publication.submitted_us &&
-         latest->version > publication.turn_version.value_or(publication.pinned_version);
-}
-
 // Once a checkpoint has let others remove an entry, its name is free again, but no reader looks there. And
 // only a first entry makes strays of those that were there before it.
 bool NeedsSecondLook(Store& store, const std::string& url, int64_t version) {
@@ -405,69 +388,129 @@ bool WouldReplaceRows(Store& store, const std::string& url, const Publication& p
 
 std::optional<int64_t> FindPublished(Store& store, const std::string& url, const Publication& publication) {
   return Parsing(url, [&] {
-    return VersionInLog(store, url, Replay(store, url, Detail::kMetadata).value_or(State()), publication);
+    const State state = Replay(store, url, Detail::kMetadata).value_or(State());
+    const auto version = StandingOf(state, publication).version;
+    if (version) SecureEntry(store, url, state, *version);
+    return version;
   });
 }
 
-std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication,
-                               Pool* pool) {
-  return Parsing(url, [&]() -> std::optional<int64_t> {
-    Retyping retyping(store, url, publication);
-    for (int64_t taken = -1;;) {
-      State state = Replay(store, url, Detail::kEverything, {}, pool).value_or(State());
-      if (state.version < taken) {
-        throw Error(ErrorKind::kUnavailable,
-                    std::format("the log of {} does not show version {} yet", url, taken), "try again");
-      }
-      if (const auto version = VersionInLog(store, url, state, publication)) {
-        // Other readers cannot open the table until its log has gone past any stray.
-        if (!state.stray_version || !CanCheckpoint(state)) return version;
-        taken = StepPastStray(store, std::move(state), publication.now_ms);
-        continue;
-      }
-      const Json logged_metadata = state.metadata;
-      const State::Files foreign = state.stray_version ? State::Files() : TakeFilesOfStrays(store, state);
-      if (publication.before_replacing) publication.before_replacing(Describe(state));
-      if (IsSuperseded(state, publication)) return std::nullopt;
+Standing StandingOf(const State& state, const Publication& job) {
+  Standing standing{.is_voided = state.transactions.contains(UndoingOf(job.job_id)),
+                    .is_behind = state.version < job.pinned_version};
+  for (const JobTag& tag : JobTags(state)) {
+    // Early releases gave each use of an id the same name.
+    if (tag.job_id == job.job_id &&
+        (tag.version > job.pinned_version || tag.submitted_us == job.submitted_us))
+      return {.version = tag.version};
+    if (tag.partition_value != job.partition_value) continue;
+    // Up to the pinned version only the last tag counts, which has passed any turns of a wrong clock.
+    if (tag.version <= job.pinned_version) standing.is_superseded = false;
+    standing.is_superseded |=
+        tag.submitted_us > job.submitted_us && tag.version > job.turn_version.value_or(job.pinned_version);
+  }
+  return standing;
+}
 
-      if (state.version >= 0) RequireOurs(state, url);
-      if (state.stray_version) {
-        SecureLastEntry(store, url, state);
-        taken = StepPastStray(store, std::move(state), publication.now_ms);
-        continue;
+Publisher::Publisher(Store& store, std::string url, Publication job, Pool* pool)
+    : store_(store), url_(std::move(url)), job_(std::move(job)), pool_(pool) {}
+
+Publisher::~Publisher() = default;
+
+Standing Publisher::Read() {
+  return Parsing(url_, [&] {
+    for (entry_.clear();;) {
+      state_ = Replay(store_, url_, Detail::kEverything, {}, pool_).value_or(State());
+      if (state_.version < taken_) {
+        throw Error(ErrorKind::kUnavailable,
+                    std::format("the log of {} does not show version {} yet", url_, taken_), "try again");
       }
-      if (publication.refusal_to_replace && ReplacesRows(state, publication))
-        throw Error(*publication.refusal_to_replace);
-      const Publication fitted = retyping.Fitted(Describe(state));
-      SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
-      std::string entry = NextEntry(url, state, logged_metadata, fitted);
-      for (const Json& add : foreign | std::views::values)
-        entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
-      const std::string schema = NextSchema(url, state, fitted);
-      const bool changes_a_type = ChangesATypeOf(state, schema);
-      try {
-        for (const auto& [key, copy] : retyping.WithoutStandIns(state, schema))
-          entry += ReplacingActions(state.files.at(key), copy, publication.now_ms);
-      } catch (const Error& error) {
-        // A later version may have dropped the file to copy, which a clean-up may then delete.
-        taken = state.version + 1;
-        if (error.kind() != ErrorKind::kInput || !store.Stat(LogFileUrl(url, taken))) throw;
-        continue;
-      }
-      if (!retyping.StillHasCopies()) continue;
-      PutNotice(store, url);
-      SecureLastEntry(store, url, state);
-      taken = state.version + 1;
-      bool is_written = false;
-      publication.around_entry(
-          taken, [&] { is_written = store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)); });
-      if (is_written && !NeedsSecondLook(store, url, taken)) {
-        // New deletion vectors make an entry several times as large as a checkpoint.
-        CheckpointIfDue(store, url, state, entry, publication.now_ms,
-                        changes_a_type || HidesRows(publication));
-        return taken;
-      }
+      const Standing standing = StandingOf(state_, job_);
+      if (standing.is_voided)
+        SecureEntry(store_, url_, state_,
+                    Count(state_.transactions.at(UndoingOf(job_.job_id)).at("version")));
+      if (standing.version) SecureEntry(store_, url_, state_, *standing.version);
+      // Other readers cannot open the table until its log has gone past any stray.
+      if (!standing.version || !state_.stray_version || !CanCheckpoint(state_)) return standing;
+      taken_ = StepPastStray(store_, state_, job_.now_ms);
     }
+  });
+}
+
+bool Publisher::StepsPastStray(int64_t now_ms) {
+  if (state_.version >= 0) RequireOurs(state_, url_);
+  if (!state_.stray_version) return false;
+  SecureLastEntry(store_, url_, state_);
+  taken_ = StepPastStray(store_, state_, now_ms);
+  return true;
+}
+
+bool Publisher::Stage(const Publication& publication) {
+  if (!retyping_) retyping_ = std::make_unique<Retyping>(store_, url_, job_ = publication);
+  return Parsing(url_, [&] { return (!entry_.empty() || Build()) && retyping_->StillHasCopies(); });
+}
+
+bool Publisher::Build() {
+  const Json logged_metadata = state_.metadata;
+  const State::Files foreign = state_.stray_version ? State::Files() : TakeFilesOfStrays(store_, state_);
+  if (job_.before_replacing) job_.before_replacing(Describe(state_));
+  if (StepsPastStray(job_.now_ms)) return false;
+  if (job_.refusal_to_replace && ReplacesRows(state_, job_)) throw Error(*job_.refusal_to_replace);
+  const Publication fitted = retyping_->Fitted(Describe(state_));
+  SecureRevival(store_, url_, job_.job_id, RevivedFiles(state_, job_));
+  std::string entry = NextEntry(url_, state_, logged_metadata, fitted);
+  for (const Json& add : foreign | std::views::values)
+    entry += FormatAction("remove", RemoveAction(add, job_.now_ms));
+  const std::string schema = NextSchema(url_, state_, fitted);
+  // New deletion vectors make an entry several times as large as a checkpoint.
+  wants_checkpoint_ = ChangesATypeOf(state_, schema) || HidesRows(job_);
+  try {
+    for (const auto& [key, copy] : retyping_->WithoutStandIns(state_, schema))
+      entry += ReplacingActions(state_.files.at(key), copy, job_.now_ms);
+  } catch (const Error& error) {
+    // A later version may have dropped the file to copy, which a clean-up may then delete.
+    if (error.kind() != ErrorKind::kInput || !store_.Stat(LogFileUrl(url_, state_.version + 1))) throw;
+    taken_ = state_.version + 1;
+    return false;
+  }
+  PutNotice(store_, url_);
+  entry_ = std::move(entry);
+  return true;
+}
+
+void Publisher::RequireWritableLog() const {
+  if (state_.version < 0) return;
+  if (const auto entry = GetListedEntry(store_, url_, state_.version))
+    store_.PutIfAbsent(LogFileUrl(url_, state_.version), *entry);
+}
+
+std::optional<int64_t> Publisher::Publish() {
+  Require(!entry_.empty(), "an entry to be staged");
+  Parsing(url_, [&] { SecureLastEntry(store_, url_, state_); });
+  taken_ = state_.version + 1;
+  const std::string entry = std::exchange(entry_, {});
+  if (!store_.PutIfAbsent(LogFileUrl(url_, taken_), SealEntry(entry)) ||
+      NeedsSecondLook(store_, url_, taken_))
+    return std::nullopt;
+  CheckpointIfDue(store_, url_, state_, entry, job_.now_ms, wants_checkpoint_);
+  return taken_;
+}
+
+void Publisher::Void(int64_t now_ms) {
+  Parsing(url_, [&] {
+    if (StepsPastStray(now_ms)) return;
+    SecureLastEntry(store_, url_, state_);
+    taken_ = state_.version + 1;
+    std::string entry = FormatCommitInfo(state_, {{"timestamp", now_ms},
+                                                  {"operation", "WITHDRAW"},
+                                                  {"operationParameters", {{"job", job_.job_id}}},
+                                                  {"engineInfo", "nearjoin"}});
+    if (taken_ == 0) {
+      entry += FormatAction("protocol", PlainProtocol()) +
+               FormatAction("metaData", FirstMetadata(url_, job_.job_id, now_ms));
+    }
+    entry += FormatAction("txn", LastingTransaction(UndoingOf(job_.job_id), taken_));
+    store_.PutIfAbsent(LogFileUrl(url_, taken_), SealEntry(entry));
   });
 }
 

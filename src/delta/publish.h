@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "delta/actions.h"
 #include "delta/columns.h"
 #include "delta/layout.h"
 #include "store/store.h"
@@ -68,9 +69,6 @@ struct Publication {
   std::function<std::optional<uint64_t>(const ObjectInfo& copy)> read_back;
   // Called with each version that the job would replace. It may throw to prevent that.
   std::function<void(const PinnedOutput& table)> before_replacing;
-  // Runs each write of a log entry, given its version. It may throw instead.
-  std::function<void(int64_t version, const std::function<void()>& write)> around_entry =
-      [](int64_t /*version*/, const std::function<void()>& write) { write(); };
 };
 
 // Throws kUsage if the publication would drop or spoil partitions that are not its own.
@@ -86,12 +84,50 @@ bool WouldReplaceRows(Store& store, const std::string& url, const Publication& p
 // The job's version, if it is in the log.
 std::optional<int64_t> FindPublished(Store& store, const std::string& url, const Publication& publication);
 
-// Makes `files` the whole content of the table or partition, as the first free version, and returns that.
-// Safe to repeat and to race: a job that is already in the log gets its version back.
-// Files that would not have the table's types are replaced by copies (delta/retyping.h).
-// Empty if a job submitted later has replaced the same rows.
-// Throws kInput if a file to keep has been replaced and cleaned up since then.
-std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication,
-                               Pool* pool = nullptr);
+// What a log says of a job.
+struct Standing {
+  std::optional<int64_t> version;  // If it has the job.
+  bool is_voided = false;          // It never will.
+  bool is_superseded = false;      // A job with a later turn has replaced the same rows.
+  bool is_behind = false;          // It lacks the version that the job pinned.
+};
+// Needs only the job's id, turn, versions and partition value. Call it inside Parsing.
+Standing StandingOf(const State& state, const Publication& job);
+
+class Retyping;
+
+// Writes a job's entry on top of the version that it has last read, and of no other. So it is safe to race.
+class Publisher {
+ public:
+  // `job` is as for StandingOf.
+  Publisher(Store& store, std::string url, Publication job, Pool* pool = nullptr);
+  ~Publisher();
+
+  Standing Read();
+  // Builds the entry that makes `files` the whole content of the table or partition. Every call must give the
+  // same publication. Files that would not have the table's types are replaced by copies (delta/retyping.h).
+  // Throws if it does not fit, or if a file to keep is gone. False if the log must be read again.
+  bool Stage(const Publication& publication);
+  // Throws unless the log takes writes, as far as a refused put-if-absent tells.
+  void RequireWritableLog() const;
+  // Writes what was staged, and returns its version. Empty if the log must be read again to tell.
+  std::optional<int64_t> Publish();
+  // Writes an entry that changes no row, after which the job can never be published.
+  void Void(int64_t now_ms);
+
+ private:
+  bool StepsPastStray(int64_t now_ms);
+  bool Build();
+
+  Store& store_;
+  const std::string url_;
+  Publication job_;
+  Pool* pool_;
+  std::unique_ptr<Retyping> retyping_;
+  State state_;
+  int64_t taken_ = -1;  // The log is known to have this version.
+  std::string entry_;
+  bool wants_checkpoint_ = false;
+};
 
 }  // namespace nearjoin::delta

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "delta/attempts.h"
 #include "delta/checkpoint.h"
 #include "delta/layout.h"
 #include "delta/ownership.h"
@@ -91,12 +90,6 @@ bool HasFile(Store& store, const State& state, bool exists) {
 
 bool HasParts(Store& store, const State& state, const std::string& job_id) {
   return !store.List(std::format("{}/{}", state.url, DataFolder(job_id))).empty();
-}
-
-// A job's notes of its attempts are the last of its leftovers to go.
-bool IsUnfinished(Store& store, const State& state, const std::string& job_id) {
-  return HasMarker(store, state.url, job_id) ||
-         LatestAttempt(store.List(std::format("{}/{}", state.url, CompanionFolder(job_id)))) >= 0;
 }
 
 bool IsOlderThanFirstEntry(Store& store, const State& state, const std::string& url) {
@@ -213,7 +206,7 @@ void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpo
   const bool has_gone_on =
       checkpoint.url != checkpoint.oldest_url || JobTags(latest).size() > JobTags(state).size();
   if (may_be_trimmed && (has_gone_on || IsOlderThanFirstEntry(store, state, checkpoint.oldest_url)) &&
-      IsUnfinished(store, state, first_job) && has_files && !HasFile(store, latest, /*exists=*/false))
+      HasMarker(store, state.url, first_job) && has_files && !HasFile(store, latest, /*exists=*/false))
     return;
   RequireStillLatest(store, latest);
   if (!has_files) throw DroppedTablesError(checkpoint.url);

@@ -11,10 +11,10 @@
 #include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/opening.h"
-#include "job/origin.h"
 #include "job/output.h"
 #include "job/output_guards.h"
 #include "job/replanning.h"
+#include "job/stored_parts.h"
 #include "job/turn.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
@@ -90,10 +90,13 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Submissio
   return pinned;
 }
 
-// It was neither cancelled nor failed, and has scoring or publishing left to do.
-bool CanGoOn(const Ledger& ledger, const std::string& job_id) {
-  const auto outcome = ledger.ReadOutcome(job_id);
-  return !outcome || (outcome->status().state() == JobStatus::COMMITTED && !ledger.ReadEnding(job_id));
+// It was neither cancelled nor failed, and still has the files for the scoring or publishing that is left.
+bool CanGoOn(Store& store, const Plan& plan) {
+  const Ledger ledger(store, plan.state_url());
+  std::optional<Outcome> outcome;
+  if (FaultOf([&] { outcome = ledger.ReadOutcome(plan); }) || !SeesOutput(store, plan)) return false;
+  return !outcome || (outcome->status().state() == JobStatus::COMMITTED && !ledger.ReadEnding(plan) &&
+                      (!plan.spec().single_file() || MissingParts(store, plan, outcome->parts()).empty()));
 }
 
 const IndexInput& IndexOf(const Plan& plan) {
@@ -102,12 +105,12 @@ const IndexInput& IndexOf(const Plan& plan) {
 }
 
 // Its options, its inputs and its index must be the same.
-bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wanted) {
+bool IsInterruptedTwin(Store& store, const Plan& plan, const Plan& wanted) {
   return IsSameJob(plan.spec(), wanted.spec()) && DoubtAboutSnapshots(plan).empty() &&
          IsSameSnapshot(plan.queries(), wanted.queries()) && IsSameSnapshot(plan.base(), wanted.base()) &&
          IsSameSnapshot(plan.exclusions(), wanted.exclusions()) && plan.state_url() == wanted.state_url() &&
          IsSameSnapshot(IndexOf(plan).table(), IndexOf(wanted).table()) &&
-         IndexOf(plan).lists_url() == IndexOf(wanted).lists_url() && CanGoOn(ledger, plan.job_id());
+         IndexOf(plan).lists_url() == IndexOf(wanted).lists_url() && CanGoOn(store, plan);
 }
 
 // No other worker can come to this process. A refusal leaves the job for one with more room.
@@ -149,9 +152,9 @@ void RequireNotForgotten(Store& store, const Plan& plan) {
 }
 
 // For a draft whose plan is not stored. A store that has turned it down may also keep the marker.
-void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
+void DiscardRefused(Store& store, const Plan& draft) {
   try {
-    Discard(store, draft, store_pool);
+    DeleteDraft(store, draft);
   } catch (const Error& error) {
     spdlog::debug("the marker of job {} stays: {}", draft.job_id(), error.what());
   }
@@ -161,20 +164,20 @@ void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
 void Retire(Store& store, const Plan& superseded, Pool& store_pool) {
   JobStatus ending = StatusOf(superseded);
   ending.set_state(JobStatus::SUPERSEDED);
-  if (!OpenOutput(store, superseded, store_pool)->FindPublished())
-    Ledger(store, superseded.state_url()).End(ending);
-  DeleteLeftovers(store, superseded, store_pool);
+  const auto published = OpenOutput(store, superseded, store_pool)->FindPublished();
+  DeleteLeftovers(store, superseded, store_pool,
+                  published ? *published : Ledger(store, superseded.state_url()).End(ending));
 }
 
 // After a passing fault, the deletion would most likely only add to the wait. But without a cluster
 // nobody would do it later, so a mount that answers gets a try.
-void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const std::function<void()>& step) {
+void DiscardIfRefused(Store& store, const Plan& draft, const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
     const bool is_worth_a_try = draft.state_url() == LocalStateUrl(draft.spec()) &&
                                 !IsS3(draft.spec().out()) && store.UnansweredUrl().empty();
-    if (error.kind() != ErrorKind::kUnavailable || is_worth_a_try) DiscardRefused(store, draft, store_pool);
+    if (error.kind() != ErrorKind::kUnavailable || is_worth_a_try) DiscardRefused(store, draft);
     throw;
   }
 }
@@ -262,9 +265,9 @@ Forestalling ForestallDrafts(Store& store, const Submission& submission, const E
   }
 }
 
-void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool) {
+void DeleteForestalledDrafts(Store& store, Plan ended) {
   ResolveOutput(ended);
-  DeleteOtherDrafts(store, ended, store_pool);
+  DeleteOtherDrafts(store, ended);
 }
 
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool) {
@@ -288,6 +291,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
       return earlier;
     }
+    if (auto ending = output->FindEarlierRun())
+      return Admission{.plan = std::move(plan), .ending = std::move(ending)};
   }
   RequireOutsideState(plan);
   if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
@@ -302,10 +307,12 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   RequireOutsideInputs(store, plan, inputs, store_pool);
   output->FitResult(plan);
   for (const Plan& earlier : interrupted) {
-    if (!IsInterruptedTwin(ledger, earlier, plan)) continue;
-    // It goes on unless another job has written the output since.
+    if (!IsInterruptedTwin(store, earlier, plan)) continue;
+    // It goes on unless another job has written the output since. With a shorter log, it waits for the rest.
     const bool is_file = plan.spec().single_file();
+    const bool is_table = !is_file && !plan.spec().has_iceberg();
     if (earlier.pinned_version() == of_output.version ||
+        (is_table && earlier.pinned_version() > of_output.version) ||
         (is_file && earlier.submitted_us() == of_output.version)) {
       RequireRoomToGoOn(ledger, earlier, submission.machines);
       return Admission{.plan = earlier};
@@ -321,16 +328,15 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
                      .experience = submission.experience,
                      .other_jobs = submission.other_jobs});
 
-  DiscardIfRefused(store, plan, store_pool, [&] {
+  DiscardIfRefused(store, plan, [&] {
     submission.earlier_draft != nullptr ? KeepTurn(store, plan, *submission.earlier_draft)
                                         : TakeTurn(store, plan, *output, rivals, submission.age_us);
-    RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   });
   // A refresh keeps files of the pinned version, and from now on its marker makes a clean-up spare them.
   // Before the marker was written, another build could have replaced them, and a clean-up deleted them. So
   // start again if the version has changed.
   if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
-    Discard(store, plan, store_pool);
+    DeleteDraft(store, plan);
     Submission again = submission;
     again.earlier_draft = &plan;
     return Draft(store, again, store_pool);
@@ -349,40 +355,20 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
     if (error.kind() == ErrorKind::kUnavailable) throw;
     if (is_repeat) throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
     auto earlier = ledger.ReadPlan(draft.job_id());
-    if (!earlier) DiscardRefused(store, draft, store_pool);
+    if (!earlier) DiscardRefused(store, draft);
     if (!earlier || earlier->run_id() == draft.run_id()) throw;
     accepted = std::move(*earlier);
   }
   const bool is_new = accepted.run_id() == draft.run_id();
-  if (!is_new) Discard(store, draft, store_pool);
+  if (!is_new) DeleteDraft(store, draft);
   RequireNotForgotten(store, accepted);
-  if (is_new) {
-    NoteOrigin(store, accepted);
-    return {.plan = std::move(accepted), .is_new = true};
-  }
+  if (is_new) return {.plan = std::move(accepted), .is_new = true};
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
 }
 
 bool HoldsAResult(const Plan& draft) {
   return draft.pinned_version() >= (draft.spec().single_file() || draft.spec().has_iceberg() ? 1 : 0);
-}
-
-void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool) {
-  const Origin origin(store, plan);
-  if (HoldsAResult(plan) || !origin.has_same_records() || !origin.IsCoveredByShare())
-    throw UnseenOutputError(plan);
-  const auto output = OpenOutput(store, plan, store_pool);
-  output->Pin();
-  KeepTurn(store, plan, plan);
-  RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
-  output->Prepare();
-  NoteOrigin(store, plan);
-}
-
-// A clean-up would take the draft's folder for that of a job that never ends.
-void Discard(Store& store, const Plan& draft, Pool& store_pool) {
-  OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
 }
 
 }  // namespace nearjoin

@@ -47,17 +47,13 @@ struct Admission {
 // that is refused leaves nothing behind.
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
 
-// The two halves of Admit. A draft has written its marker into the output, and must be accepted or discarded.
+// The two halves of Admit. A draft has written its marker into the output, and must be accepted or deleted.
 std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool);
 // After a passing fault its request may still land, so a repeat refuses nothing but a clash of ids.
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat = false);
-void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
 // Workers have written to such an output, so it is no bare mount point.
 bool HoldsAResult(const Plan& draft);
-// For an undecided job whose marker nobody finds. Writes that again if the output's share was mounted only
-// after the job was accepted, and otherwise throws why the job fails.
-void MarkOnLateShare(Store& store, Plan plan, Pool& store_pool);
 
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
 // acceptance comes first, this returns that job.
@@ -80,7 +76,7 @@ struct Forestalling {
 // in the same way, for a job that has failed.
 Forestalling ForestallDrafts(Store& store, const Submission& submission, const Error& refusal,
                              OtherTries tries = {});
-void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool);
+void DeleteForestalledDrafts(Store& store, Plan ended);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped
 // half way.

@@ -12,12 +12,15 @@
 #include "delta/publish.h"
 #include "delta/replay.h"
 #include "job/commit.h"
+#include "job/ending.h"
 #include "job/iceberg_output.h"
 #include "job/identity.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "job/readers.h"
 #include "job/turn.h"
+#include "job/verdicts.h"
+#include "plan/status.h"
 #include "store/file_store.h"
 #include "store/url.h"
 
@@ -69,10 +72,12 @@ std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& ta
   return oldest;
 }
 
-JobStatus Cancelled(const Plan& plan) {
-  JobStatus status = StatusOf(plan);
-  status.set_state(JobStatus::CANCELLED);
-  return status;
+Plan BareRun(const std::string& run_id, const std::string& out) {
+  Plan run;
+  run.set_job_id(JobOfRunId(run_id));
+  run.set_run_id(run_id);
+  run.mutable_spec()->set_out(out);
+  return run;
 }
 
 // Whether a job with a later turn has written the whole table since that time.
@@ -83,6 +88,13 @@ bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms) {
   const auto entry = entries.find(table.versions.at(""));
   return entry != entries.end() && entry->second.modified_ms > time_ms;
 }
+
+// What the records say of a run that has files in the output.
+struct Account {
+  ending::Told told = ending::Told::kNothing;
+  bool is_dead_draft = false;
+  int64_t pinned_version = -1;
+};
 
 // The records under one state URL.
 class Records {
@@ -104,36 +116,17 @@ class Records {
     return working;
   }
 
-  // As delta::CleanOptions::has_ended.
-  std::optional<int64_t> HasEnded(const std::string& run_id, std::span<const ObjectInfo> files) {
-    const std::string job_id = JobOfRunId(run_id);
-    const auto plan = ledger_.ReadPlan(job_id);
-    if (EndsAsSuperseded(run_id, files)) return -1;
-    if (!plan || RunIdOf(*plan) != run_id) {
-      if (IsDeadDraft(files, plan.has_value())) return -1;
-      // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
-      // ending, or at least a note.
-      return is_local() && HasFailed(run_id, files) ? std::optional(0) : std::nullopt;
-    }
-    if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return std::nullopt;
-    const auto ending = ledger_.ReadEnding(*plan);
-    if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
-    if (!ending && !given_up_.contains(run_id)) return std::nullopt;
-    return std::max<int64_t>(plan->pinned_version(),
-                             std::ranges::any_of(files, delta::ShowsLeftovers) ? -1 : 0);
-  }
-
-  // Or was cancelled, or given up.
-  bool HasFailed(const std::string& run_id, std::span<const ObjectInfo> files) const {
-    if (given_up_.contains(run_id)) return true;
-    Plan run;
-    run.set_job_id(JobOfRunId(run_id));
-    run.set_run_id(run_id);
-    const auto ending = ledger_.ReadEnding(run);
-    if (ending && ending->run_id() == run_id)
-      return ending->state() == JobStatus::FAILED || ending->state() == JobStatus::CANCELLED;
-    const auto is_note = [](const ObjectInfo& file) { return file.url.ends_with(delta::kOrphanMarker); };
-    return std::ranges::any_of(files, is_note) && std::ranges::none_of(files, delta::IsJobMarker);
+  Account AccountOf(const std::string& run_id, std::span<const ObjectInfo> files) {
+    const auto plan = ledger_.ReadPlan(JobOfRunId(run_id));
+    const bool has_plan = plan && RunIdOf(*plan) == run_id;
+    if (std::ranges::all_of(files, delta::IsOfDraft) &&
+        (EndsAsSuperseded(run_id, files.back()) ||
+         (!has_plan && IsDeadDraft(files.back(), plan.has_value()))))
+      return {.is_dead_draft = true};
+    if (given_up_.contains(run_id)) return {.told = ending::Told::kUncommitted};
+    if (!has_plan) return {.told = is_local() ? ToldWithoutPlan(run_id, files) : ending::Told::kNothing};
+    if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return {};
+    return {.told = ToldOf(ledger_.ReadEnding(*plan)), .pinned_version = plan->pinned_version()};
   }
 
   std::optional<int64_t> OldestInUse() const {
@@ -154,15 +147,8 @@ class Records {
     return oldest;
   }
 
-  // After the output is cleaned, which takes the markers of the jobs that are given up.
+  // After the output is cleaned.
   void Finish() const {
-    for (const Plan& plan : given_up_ | std::views::values) {
-      const auto output = OpenOutput(store_, plan, pool_);
-      const auto outcome = ledger_.ReadOutcome(plan);
-      const bool is_cut_short = outcome && outcome->status().state() != JobStatus::COMMITTED;
-      if (output->HasOpenAttempt() || (!is_cut_short && SeesOutput(store_, plan))) continue;
-      ledger_.End(output->FindPublished().value_or(is_cut_short ? outcome->status() : Cancelled(plan)));
-    }
     // A cluster's job stays in the queue until a leader has put it in the history.
     for (const std::string& job_id : retired_)
       is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
@@ -170,6 +156,17 @@ class Records {
 
  private:
   bool is_local() const { return url_ != request_.state_url; }
+
+  // If the output is moved or deleted under a job without a cluster, its plan goes too. But it leaves an
+  // ending, or at least a note.
+  ending::Told ToldWithoutPlan(const std::string& run_id, std::span<const ObjectInfo> files) const {
+    const auto ending = ledger_.ReadEnding(BareRun(run_id, request_.out));
+    if (ending && ending->run_id() == run_id) return ToldOf(ending);
+    const auto is_note = [](const ObjectInfo& file) { return file.url.ends_with(delta::kOrphanMarker); };
+    const bool is_orphan =
+        std::ranges::any_of(files, is_note) && std::ranges::none_of(files, delta::IsJobMarker);
+    return is_orphan ? ending::Told::kUncommitted : ending::Told::kNothing;
+  }
 
   // This machine's clock may be ahead of the store's, which only a write can tell.
   bool IsOlder(int64_t modified_ms, int64_t age_ms) {
@@ -191,45 +188,43 @@ class Records {
     if (!plan) return !files.working.empty() && IsOlder(files.modified_ms, request_.retention_ms);
     // These records lie in the output, and go with it wherever it is copied.
     plan->mutable_spec()->set_out(request_.out);
-    if (const auto outcome = ledger_.ReadOutcome(*plan);
-        !outcome || outcome->status().state() == JobStatus::COMMITTED) {
-      // Without its marker, the job may have ended long ago.
-      if (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
-      if (AwaitsLog(store_, *plan)) return false;
-      Outcome proposal;
-      *proposal.mutable_status() = Cancelled(*plan);
-      if (!request_.dry_run) ledger_.Decide(proposal);
-    }
-    given_up_.emplace(RunIdOf(*plan), *plan);
-    return true;
+    std::optional<Outcome> outcome;
+    FaultOf([&] { outcome = ledger_.ReadOutcome(*plan); });
+    // Without its marker or its log, the job may have ended long ago.
+    if (WordOf(outcome) != ending::Word::kAbort &&
+        (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms) ||
+         AwaitsLog(store_, *plan)))
+      return false;
+    if (request_.dry_run) return given_up_.insert(RunIdOf(*plan)).second;
+    const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
+    const JobStatus status = Commit(store_, *plan, Cancelled(StatusOf(*plan)), options, pool_);
+    if (HasEnded(status)) ledger_.End(status);
+    if (!HasEnded(status) && ToError(status.failure()).kind() == ErrorKind::kUnavailable)
+      throw ToError(status.failure());
+    return HasEnded(status);
   }
 
-  // A marker alone, of a plan that was to be stored here. Another run has taken its id, or it is long
-  // overdue.
-  bool IsDeadDraft(std::span<const ObjectInfo> files, bool id_is_taken) {
-    if (files.size() != 1 || !delta::IsJobMarker(files[0])) return false;
-    const std::string state_url = StateUrlInMarker(store_.Get(files[0].url).value_or(""));
+  // Of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
+  bool IsDeadDraft(const ObjectInfo& marker, bool id_is_taken) {
+    if (!delta::IsJobMarker(marker)) return IsOlder(marker.modified_ms, request_.retention_ms);
+    const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
     if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
     return id_is_taken ||
-           IsOlder(files[0].modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
+           IsOlder(marker.modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
   }
 
-  // A marker alone, of a job that never reached the queue, and whose rows a later job has since replaced.
-  bool EndsAsSuperseded(const std::string& run_id, std::span<const ObjectInfo> files) {
-    if (files.size() != 1 || !delta::IsJobMarker(files[0]) || !IsWithin(files[0].url, request_.out) ||
-        IsIcebergFolder(request_.out))
+  // Of a job that never reached the queue, and whose rows a later job has since replaced.
+  bool EndsAsSuperseded(const std::string& run_id, const ObjectInfo& marker) {
+    if (!delta::IsJobMarker(marker) || !IsWithin(marker.url, request_.out) || IsIcebergFolder(request_.out))
       return false;
-    // A probe that has landed late names no records.
-    const std::string state_url = StateUrlInMarker(store_.Get(files[0].url).value_or(""));
+    // An earlier release's probe may have landed late under this name, and names no records.
+    const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
     if (state_url != kProbeContent && !IsSamePlace(state_url, url_)) return false;
-    Plan run;
-    run.set_job_id(JobOfRunId(run_id));
-    run.set_run_id(run_id);
-    run.set_submitted_us(ReadMarker(store_, files[0]).turn);
-    run.mutable_spec()->set_out(request_.out);
-    if (!WasReplacedSince(store_, run, files[0].modified_ms) || ledger_.ReadEnding(run) ||
+    Plan run = BareRun(run_id, request_.out);
+    run.set_submitted_us(ReadMarker(store_, marker).turn);
+    if (!WasReplacedSince(store_, run, marker.modified_ms) || ledger_.ReadEnding(run) ||
         std::ranges::count(ledger_.QueuedJobs(), run.job_id()) > 0 ||
-        !IsOlder(files[0].modified_ms, request_.retention_ms))
+        !IsOlder(marker.modified_ms, request_.retention_ms))
       return false;
     // Its plan may yet land.
     JobStatus ending = StatusOf(run);
@@ -244,7 +239,7 @@ class Records {
   const Ledger ledger_;
   Pool& pool_;
   std::optional<int64_t> store_now_ms_;
-  std::map<std::string, Plan> given_up_;  // By run.
+  std::set<std::string> given_up_;  // The runs that a dry run would give up.
   std::vector<std::string> retired_;
 };
 
@@ -281,9 +276,7 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
 enum class Reader : uint8_t { kUnknown, kUnfinished, kGone };
 
 Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& note) {
-  Plan run;
-  run.set_job_id(JobOfRunId(note.run_id));
-  run.set_run_id(note.run_id);
+  const Plan run = BareRun(note.run_id, "");
   for (const std::string& url : {request.state_url, note.state_url}) {
     if (url.empty() || (url != request.state_url && !MayAsk(request, url))) continue;
     try {
@@ -320,15 +313,23 @@ Files FindSpentNotes(Store& store, const CleanRequest& request, const std::set<s
   return spent;
 }
 
-delta::Cleaning CleanTable(Store& store, const CleanRequest& request, delta::CleanOptions options,
-                           Pool& pool) {
+using Accounts = std::function<Account(const std::string& run_id, std::span<const ObjectInfo> files)>;
+
+delta::Cleaning CleanTable(Store& store, const CleanRequest& request, const Accounts& account_of,
+                           delta::CleanOptions options, Pool& pool) {
   const delta::PinnedOutput table = delta::PinOutput(store, request.out);
   options.jobs_keep_files = table.is_index || table.schema.empty();
   std::set<std::string> ended_runs;  // A refresh reads the table that it writes.
-  options.has_ended = [&, judge = options.has_ended](const std::string& run_id, auto files) {
-    const auto version = judge(run_id, files);
-    if (version) ended_runs.insert(run_id);
-    return version;
+  const Writing writing = request.dry_run     ? Writing::kPretended
+                          : request.may_write ? Writing::kReal
+                                              : Writing::kBarred;
+  options.judge = [&](const std::string& run_id, auto files, const delta::State& log) -> delta::Fate {
+    const Account account = account_of(run_id, files);
+    if (account.is_dead_draft || account.told != ending::Told::kNothing) ended_runs.insert(run_id);
+    if (account.is_dead_draft) return {.marker_goes = true};
+    Plan run = BareRun(run_id, request.out);
+    run.set_pinned_version(account.pinned_version);
+    return FateInTable(store, run, account.told, log, writing);
   };
   std::optional<Files> spent;
   options.versions_in_use = [&] {
@@ -363,7 +364,8 @@ std::map<std::string, std::string> FindPartRoots(Store& store, const JobSpec& sp
 }
 
 // The folders beside one file, in which jobs write their parts. No reader needs them.
-delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta::CleanOptions& options) {
+delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const EndingOf& ending_of,
+                                 const delta::CleanOptions& options) {
   const std::string side_folder = FindSideFolder(spec);
   // These come first, so that the job of any upload that is under way shows as unfinished.
   const Files temporaries = IsS3(spec.out()) ? Files() : ListTemporaries(spec.out());
@@ -374,14 +376,18 @@ delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta:
     Files files = store.List(parts);
     std::ranges::move(store.List(companions), std::back_inserter(files));
     if (files.empty()) continue;
-    if (std::ranges::any_of(files, delta::IsJobMarker) && !options.has_ended(run_id, files)) {
+    // Its records may go just after its marker, without which it is never published.
+    const bool is_marked = std::ranges::any_of(files, delta::IsOfDraft);
+    if (is_marked &&
+        !ending::ProofsFor({.kind = ending::Kind::kFile, .ending = ending_of(run_id, files)}).parts_go) {
       cleaning.unfinished_jobs.push_back(run_id);
       continue;
     }
     std::ranges::move(files, std::back_inserter(cleaning.deleted));
     if (options.dry_run) continue;
-    store.DeleteFolder(parts);
+    store.Delete(std::format("{}/{}", companions, kJobMarkerName));
     store.DeleteFolder(companions);
+    store.DeleteFolder(parts);
     store.DeleteEmptyFolders(store.List(side_folder).empty() && IsWithin(folder, side_folder) ? side_folder
                                                                                               : folder);
   }
@@ -411,10 +417,13 @@ bool MayHaveLeftParts(Store& store, const Ledger& ledger, const std::string& job
   }
 }
 
-delta::Cleaning CleanOnce(Store& store, const CleanRequest& request, Pool& store_pool) {
-  JobSpec spec;
+delta::Cleaning CleanOnce(Store& unheld, const CleanRequest& request, Pool& store_pool) {
+  Plan place;
+  JobSpec& spec = *place.mutable_spec();
   spec.set_out(request.out);
-  spec.set_single_file(request.out.ends_with(".parquet") && store.List(request.out).empty());
+  spec.set_single_file(request.out.ends_with(".parquet") && unheld.List(request.out).empty());
+  const auto held = request.out.empty() ? nullptr : HoldOutput(unheld, place);
+  Store& store = held ? *held : unheld;
   std::list<Records> states;
   if (!request.state_url.empty()) states.emplace_back(store, request, request.state_url, store_pool);
   if (!request.out.empty() && LocalStateUrl(spec) != request.state_url)
@@ -429,19 +438,25 @@ delta::Cleaning CleanOnce(Store& store, const CleanRequest& request, Pool& store
                               .now_ms = request.now_ms,
                               .dry_run = request.dry_run,
                               .may_write = request.may_write};
-  options.has_ended = [&](const std::string& run_id, std::span<const ObjectInfo> files) {
-    std::optional<int64_t> version;
-    for (Records& records : states) version = std::max(version, records.HasEnded(run_id, files));
-    return version;
+  const Accounts account_of = [&](const std::string& run_id, std::span<const ObjectInfo> files) {
+    for (Records& records : states) {
+      const Account account = records.AccountOf(run_id, files);
+      if (account.is_dead_draft || account.told != ending::Told::kNothing) return account;
+    }
+    return Account();
+  };
+  const EndingOf ending_of = [&](const std::string& run_id, std::span<const ObjectInfo> files) {
+    const Account account = account_of(run_id, files);
+    return account.is_dead_draft ? ending::Told::kUncommitted : account.told;
   };
   options.oldest_in_use = [&] { return OldestInUse(store, request, states, store_pool); };
   delta::Cleaning cleaning;
   if (IsIcebergFolder(request.out)) {
-    cleaning = CleanIcebergOutput(store, spec, options, store_pool);
+    cleaning = CleanIcebergOutput(store, spec, ending_of, request.dry_run, store_pool);
   } else if (spec.single_file()) {
-    cleaning = CleanSideFolders(store, spec, options);
+    cleaning = CleanSideFolders(store, spec, ending_of, options);
   } else if (!request.out.empty()) {
-    cleaning = CleanTable(store, request, options, store_pool);
+    cleaning = CleanTable(store, request, account_of, options, store_pool);
   }
   if (!request.may_write) return cleaning;
   std::ranges::move(working_files, std::back_inserter(cleaning.deleted));

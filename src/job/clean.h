@@ -1,4 +1,5 @@
-// What `nearjoin clean` does. Records only propose which jobs have ended; delta/clean.h decides what goes.
+// What `nearjoin clean` does. Files go on the proofs of job/ending_rules.h, and only through delta/clean.h if
+// they are a table's.
 #pragma once
 
 #include <cstdint>

@@ -44,8 +44,10 @@ Proofs ProofsFor(const Evidence& seen) {
     return {.parts_go = has_ended, .marker_goes = has_ended, .verdict_goes = has_ended};
   if (seen.history == Past::kThisRun) return {.unneeded_parts_go = true, .marker_goes = has_ended};
   if (seen.history == Past::kVoided) return {.parts_go = true, .marker_goes = has_ended};
-  if (seen.verdict == Word::kNone)
-    return {.writes_abort = seen.ending == Told::kUncommitted && seen.history != Past::kNoAnswer};
+  if (seen.verdict == Word::kNone) {
+    if (seen.ending != Told::kUncommitted || seen.history == Past::kNoAnswer) return {};
+    return {.writes_abort = !seen.refuses_writes, .parts_go = seen.refuses_writes};
+  }
   const bool is_superseded = seen.verdict == Word::kCommit && seen.history == Past::kLaterTurn;
   return {.parts_go = seen.verdict == Word::kAbort || is_superseded, .marker_goes = has_ended};
 }

@@ -80,6 +80,7 @@ struct Evidence {
   Told ending = Told::kNothing;
   Past history = Past::kNoAnswer;
   Word verdict = Word::kNone;
+  bool refuses_writes = false;  // As a full disk does, which needs the room all the more.
 };
 
 struct Proofs {

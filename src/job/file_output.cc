@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <arrow/util/key_value_metadata.h>
+#include <google/protobuf/util/json_util.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
@@ -11,13 +12,14 @@
 #include <format>
 
 #include "base/arithmetic.h"
-#include "delta/attempts.h"
+#include "base/hash.h"
+#include "job/admission.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/ledger.h"
 #include "job/output.h"
-#include "job/recorded_attempts.h"
+#include "job/verdicts.h"
 #include "join/result.h"
 #include "plan/status.h"
 #include "store/access.h"
@@ -31,22 +33,27 @@ namespace nearjoin {
 namespace {
 
 constexpr const char* kJobsKey = "nearjoinJobs";
+constexpr const char* kDigestsKey = "nearjoinOptionDigests";
 constexpr const char* kReportKey = "nearjoinReport";
-// A job whose leader died just after the swap finds itself there, although others have written the file
-// since.
+// A job that is tried again finds itself there, although others have written the file since.
 constexpr size_t kJobsKept = 100;
 
 struct Footer {
-  std::vector<std::string> jobs;  // Each is SUBMITTED:RUN, and the first wrote this file.
-  std::string report;             // Of that one.
-  int64_t submitted_us = 0;       // Likewise.
+  std::vector<std::string> jobs;     // Each is SUBMITTED:RUN, and the first wrote this file.
+  std::vector<std::string> digests;  // Of their options. Those of an earlier release's jobs may be missing.
+  std::string report;                // Of the first.
+  int64_t submitted_us = 0;          // Likewise.
 };
 
-// An attempt's note has a version twice, so that damage to one leaves the other. Earlier releases had it
-// once.
-bool IsNoteOf(std::string_view note, std::string_view version) {
-  return note == version || note.substr(0, note.size() / 2) == version ||
-         note.substr(note.size() / 2) == version;
+int64_t TurnOf(const std::string& tag) {
+  int64_t turn = 0;
+  return absl::SimpleAtoi(tag.substr(0, tag.find(':')), &turn) ? turn : 0;
+}
+
+// The file may have been moved, or be named in another way.
+std::string DigestOf(JobSpec options) {
+  options.clear_out();
+  return std::format("{:016x}", Hash(EssenceOf(options)));
 }
 
 uint64_t BytesOf(const Outcome& outcome) {
@@ -95,97 +102,65 @@ class FileOutput : public Output {
     return ReadNotesOfFooter(file)->num_rows() > 0;
   }
 
-  JobStatus Publish(const Outcome& outcome, int64_t now_us) const override {
-    return Replace(outcome, now_us, /*is_repeat=*/false);
-  }
-
-  // The old file is read once the upload has begun, since from then on that fails if another job comes first.
-  JobStatus Replace(const Outcome& outcome, int64_t now_us, bool is_repeat) const {
-    JobStatus status = outcome.status();
-    const std::string replaced = Version();
-    auto upload = store_.StartUpload(url_);
-    auto object = store_.Stat(url_);
-    Footer old = FooterOf(object);
-    if (std::ranges::count(old.jobs, Tag()) > 0) {
-      SyncFile();
-      return status;
-    }
-    if (Supersedes(old)) {
-      status.set_state(JobStatus::SUPERSEDED);
-      return status;
-    }
-    // The footer must be that of the version which the upload replaces.
-    if (object.value_or(ObjectInfo()).version != replaced)
-      throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
-    if (status.report().has_empty_input() && HasRows()) throw EmptyInputError(plan_, status.report());
-
-    old.jobs.insert(old.jobs.begin(), Tag());
-    old.jobs.resize(std::min(old.jobs.size(), kJobsKept));
-    std::vector<std::string> parts;
-    for (const Part& part : outcome.parts()) parts.push_back(UrlOf(part));
-    auto notes = NotesOf(plan_);
-    notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
-    notes[kReportKey] = ToJson(status.report());
-    uint64_t bytes = BytesOf(outcome);
-    for (const auto& [key, note] : notes) bytes += note.size();
-    store_.RequireSafeUpload(Companions(), bytes);
-    try {
-      ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
-    } catch (const Error& error) {
-      upload.reset();
-      if (error.kind() == ErrorKind::kUnavailable) RequireRoom(outcome, error);
-      // The parts were sound before the decision, so it may be only the download that was damaged.
-      if (error.kind() == ErrorKind::kInput && !is_repeat)
-        return Replace(outcome, now_us, /*is_repeat=*/true);
-      throw;
-    }
-    Swap(*upload, replaced, now_us);
-    // Only the uploads of a node that serves hold on to the folder where they began.
-    if (KeepsRecords() && !IsS3(url_))
-      RequireOnShare(store_, plan_, [&] { return std::ranges::count(ReadFooter().jobs, Tag()) > 0; });
-    return status;
-  }
-
   std::optional<JobStatus> FindPublished() const override {
     const Footer footer = ReadFooter();
-    if (std::ranges::count(footer.jobs, Tag()) == 0) return std::nullopt;
-    SyncFile();
-    const auto outcome = ledger_.ReadOutcome(plan_);
-    if (outcome && outcome->status().state() == JobStatus::COMMITTED) return outcome->status();
-    JobStatus status = StatusOf(plan_);
-    status.set_state(JobStatus::COMMITTED);
-    status.set_progress(1);
-    if (auto report = ParseReport(footer.report); report && footer.jobs.front() == Tag())
-      *status.mutable_report() = std::move(*report);
-    return status;
+    const auto own = std::ranges::find(footer.jobs, Tag());
+    return own == footer.jobs.end() ? std::nullopt
+                                    : std::optional(EndingOf(footer, own - footer.jobs.begin()));
   }
 
-  bool HasOpenAttempt() const override {
-    return std::ranges::any_of(store_.List(Companions()), [&](const ObjectInfo& file) {
-      const auto note = delta::LatestAttempt({&file, 1}) >= 0 ? store_.Get(file.url) : std::nullopt;
-      return note && IsNoteOf(*note, Version());
-    });
+  std::optional<JobStatus> FindEarlierRun() const override {
+    if (KeepsRecords()) return std::nullopt;
+    const Footer footer = ReadFooter();
+    for (size_t job = 0; job < footer.jobs.size(); ++job) {
+      if (JobOfRunId(RunOf(footer.jobs[job])) != plan_.job_id()) continue;
+      if (job < footer.digests.size() && footer.digests[job] != DigestOf(plan_.spec()))
+        throw UsedIdError(plan_.job_id());
+      return EndingOf(footer, job);
+    }
+    return std::nullopt;
   }
 
-  void Withdraw(int64_t /*now_us*/, const MountWatch& mounts) const override {
-    // A bare mount point says nothing of what others have written, or can still write.
-    if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
-      throw UnseenOutputError(plan_);
-    // The records still tell of an attempt, but not which version it replaces.
-    const bool has_unseen_attempt =
-        KeepsRecords() && MayHaveLostNotes() && !Supersedes(ReadFooter()) && !ForbidAttempts(store_, plan_);
-    const auto require_settled = [&] {
-      if (has_unseen_attempt || HasOpenAttempt())
-        throw Error(ErrorKind::kInput, std::format("the job's file may still reach {}", url_));
-    };
-    // The job keeps its marker, and so its chance, while the matter is open.
-    require_settled();
-    mounts.RequireNoChange(url_);
+  ending::Past ReadHistory() override {
+    RequireNoLinkToNothing(url_);
+    url_ = FileBehindLinks(url_);
+    auto object = store_.Stat(url_);
+    read_ = FooterOf(object);
+    const std::string version = object.value_or(ObjectInfo()).version;
+    if (std::exchange(read_version_, version) != version) upload_.reset();
+    if (std::ranges::count(read_.jobs, Tag()) > 0) {
+      SyncFile();
+      return ending::Past::kThisRun;
+    }
+    if (read_.submitted_us <= plan_.submitted_us() || read_.submitted_us == plan_.turn_version())
+      return ending::Past::kNothing;
+    if (read_.jobs.size() < kJobsKept || TurnOf(read_.jobs.back()) < plan_.submitted_us())
+      return ending::Past::kLaterTurn;
+    throw Error(
+        ErrorKind::kInput,
+        std::format("{} later jobs have written {}, which remembers no earlier one", kJobsKept, url_));
+  }
+
+  std::optional<Outcome> ReadVerdict() const override {
+    const auto verdict = nearjoin::ReadVerdict(store_, plan_);
+    return verdict ? std::optional(verdict->outcome()) : std::nullopt;
+  }
+
+  void WriteVerdict(const Outcome& outcome) const override { nearjoin::WriteVerdict(store_, plan_, outcome); }
+
+  bool Stage(const Outcome& outcome, int64_t /*now_us*/) override {
+    return upload_ || Assemble(outcome, /*is_repeat=*/false);
+  }
+
+  bool Publish() override {
+    std::exchange(upload_, nullptr)->Finish();
+    return true;
+  }
+
+  void DeleteLeftovers(ending::Told told) const override {
+    if (!ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told}).parts_go) return;
     store_.Delete(JobMarkerUrl(plan_));
-    require_settled();
-  }
-
-  void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
+    store_.Delete(VerdictUrl(plan_));
     store_.DeleteFolder(PartRoot(plan_));
     const std::string& shared = plan_.side_folder();
     if (!shared.empty() && store_.List(shared).empty()) store_.DeleteEmptyFolders(shared);
@@ -198,8 +173,54 @@ class FileOutput : public Output {
  private:
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunIdOf(plan_)); }
 
-  bool Supersedes(const Footer& footer) const {
-    return footer.submitted_us > plan_.submitted_us() && footer.submitted_us != plan_.turn_version();
+  static std::string RunOf(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
+
+  // Only the first job's report is left.
+  JobStatus EndingOf(const Footer& footer, size_t job) const {
+    SyncFile();
+    JobStatus status = StatusOf(plan_);
+    status.set_run_id(RunOf(footer.jobs[job]));
+    status.set_submitted_us(TurnOf(footer.jobs[job]));
+    status.set_state(JobStatus::COMMITTED);
+    status.set_progress(1);
+    if (auto report = ParseReport(footer.report); report && job == 0)
+      *status.mutable_report() = std::move(*report);
+    return status;
+  }
+
+  // An upload fails if another comes first. So it replaces the version that was read, if that is still there
+  // once it has begun.
+  bool Assemble(const Outcome& outcome, bool is_repeat) {
+    auto upload = store_.StartUpload(url_);
+    if (store_.Stat(url_).value_or(ObjectInfo()).version != read_version_) return false;
+    const Report& report = outcome.status().report();
+    if (report.has_empty_input() && HasRows()) throw EmptyInputError(plan_, report);
+
+    const auto before = [](std::string own, std::vector<std::string> others) {
+      others.insert(others.begin(), std::move(own));
+      others.resize(std::min(others.size(), kJobsKept));
+      return absl::StrJoin(others, " ");
+    };
+    std::vector<std::string> parts;
+    for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
+    auto notes = NotesOf(plan_);
+    notes[kJobsKey] = before(Tag(), read_.jobs);
+    notes[kDigestsKey] = before(DigestOf(plan_.spec()), read_.digests);
+    notes[kReportKey] = ToJson(report);
+    uint64_t bytes = BytesOf(outcome);
+    for (const auto& [key, note] : notes) bytes += note.size();
+    store_.RequireSafeUpload(Companions(), bytes);
+    try {
+      ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
+    } catch (const Error& error) {
+      upload.reset();
+      if (error.kind() == ErrorKind::kUnavailable) RequireRoom(outcome, error);
+      // The parts were found sound, so it may be only the download that was damaged.
+      if (error.kind() == ErrorKind::kInput && !is_repeat) return Assemble(outcome, /*is_repeat=*/true);
+      throw;
+    }
+    upload_ = std::move(upload);
+    return true;
   }
 
   // A guess, by which a server that could not take the file is refused before the job's work.
@@ -209,47 +230,7 @@ class FileOutput : public Output {
            std::min<uint64_t>(plan_.spec().k(), ExpectedMatches(plan_.base()));
   }
 
-  std::string UrlOf(const Part& part) const { return PartRoot(plan_) + "/" + part.path(); }
   std::string Companions() const { return PartRoot(plan_) + "/" + CompanionFolder(plan_); }
-  std::string Version() const { return store_.Stat(url_).value_or(ObjectInfo()).version; }
-
-  // Whether there is no note of an attempt, and other files of the job are gone too.
-  bool MayHaveLostNotes() const {
-    if (delta::LatestAttempt(store_.List(Companions())) >= 0) return false;
-    if (!store_.Stat(JobMarkerUrl(plan_))) return true;
-    const Outcome outcome = ledger_.ReadOutcome(plan_).value_or(Outcome());
-    const std::vector<ObjectInfo> files = store_.List(PartRoot(plan_));
-    return std::ranges::any_of(outcome.parts(), [&](const Part& part) {
-      return !std::ranges::binary_search(files, UrlOf(part), {}, &ObjectInfo::url);
-    });
-  }
-
-  // As in delta/attempts.h, with the side folder for a table. Each attempt notes the version that it
-  // replaces. It may land for as long as the file has that version, unless the store has turned it down.
-  void Swap(Upload& upload, const std::string& replaced, int64_t now_us) const {
-    RequireBesideMarker(upload);
-    const int64_t number = std::max(now_us, delta::LatestAttempt(store_.List(Companions())) + 1);
-    const std::string note = std::format("{}/{}{}", Companions(), delta::kAttemptPrefix, number);
-    store_.Put(note, replaced + replaced);
-    try {
-      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-      AttemptOnRecord(store_, plan_, now_us, [&] { upload.Finish(); });
-    } catch (const RefusedUpload&) {
-      store_.Delete(note);
-      throw;
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kUnavailable) store_.Delete(note);
-      throw;
-    }
-  }
-
-  // The upload may have begun while the share was away.
-  void RequireBesideMarker(Upload& upload) const {
-    // An earlier release's parts, or those for a link that has been changed, lie elsewhere.
-    if (IsS3(url_) || plan_.side_folder() != FindSideFolder(plan_.spec())) return;
-    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-    upload.RequireNeighbour(JobMarkerUrl(plan_).substr(plan_.side_folder().rfind('/') + 1));
-  }
 
   // A full disk is worth waiting for, unless it is too small for the old file, the parts and the new file.
   // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
@@ -258,7 +239,7 @@ class FileOutput : public Output {
     const auto room = RoomOnDiskOf(std::filesystem::path(FollowLinks(url_)).parent_path());
     if (!room || room->available >= bytes) return;
     // An earlier release wrote its parts beside the link, which may be on another disk.
-    const bool has_parts = !plan_.side_folder().empty() || !IsLink(url_);
+    const bool has_parts = !plan_.side_folder().empty() || !IsLink(plan_.spec().out());
     const uint64_t taken = (has_parts ? bytes : 0) + store_.Stat(url_).value_or(ObjectInfo()).size;
     throw Error(
         KeepsRecords() && room->capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
@@ -294,19 +275,25 @@ class FileOutput : public Output {
     const auto notes = ReadNotes(object);
     // Earlier releases left no such notes, but a cluster's records have their claims.
     if (!notes || !notes->Contains(kJobsKey))
-      return {.submitted_us = notes && KeepsRecords() ? ledger_.LatestClaim(url_) : 0};
+      return {.submitted_us = notes && KeepsRecords() ? ledger_.LatestClaim(plan_.spec().out()) : 0};
     Footer footer{.jobs = absl::StrSplit(*notes->Get(kJobsKey), ' '),
                   .report = notes->Get(kReportKey).ValueOr("")};
-    const std::string& latest = footer.jobs.front();
-    if (!absl::SimpleAtoi(latest.substr(0, latest.find(':')), &footer.submitted_us)) return {};
-    return footer;
+    footer.submitted_us = TurnOf(footer.jobs.front());
+    if (notes->Contains(kDigestsKey)) {
+      footer.digests = absl::StrSplit(*notes->Get(kDigestsKey), ' ');
+    } else if (JobSpec options;
+               notes->Contains(kOptionsNote) &&
+               google::protobuf::util::JsonStringToMessage(*notes->Get(kOptionsNote), &options).ok()) {
+      footer.digests = {DigestOf(options)};
+    }
+    return footer.submitted_us == 0 ? Footer() : footer;
   }
 
   // The file's writer may have died before its new name was durable. Any write beside it ensures that.
   void SyncFile() const {
     if (IsS3(url_)) return;
     JobSpec target = plan_.spec();
-    target.set_out(FollowLinks(url_));
+    target.set_out(FileBehindLinks(url_));
     const std::string beside = LocalStateUrl(target) + ".sync";
     store_.Put(beside, "");
     store_.Delete(beside);
@@ -314,10 +301,13 @@ class FileOutput : public Output {
 
   Store& store_;
   const Plan& plan_;
-  const std::string url_;
+  std::string url_;  // Links are followed once the history is read, so that a held folder has the file.
   const Ledger ledger_;
   Pool& pool_;
   Footer pinned_;
+  Footer read_;
+  std::string read_version_;
+  std::unique_ptr<Upload> upload_;
 };
 
 }  // namespace

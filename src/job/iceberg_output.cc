@@ -11,7 +11,7 @@
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/offer.pb.h"
-#include "job/stored_parts.h"
+#include "job/verdicts.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
@@ -42,47 +42,49 @@ class IcebergOutput : public Output {
 
   bool HasRows() const override { return false; }
 
-  JobStatus Publish(const Outcome& outcome, int64_t /*now_us*/) const override {
-    ResultOffer offer;
-    *offer.mutable_status() = outcome.status();
-    *offer.mutable_parts() = outcome.parts();
-    offer.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
-    for (const auto& [name, note] : NotesOf(plan_)) (*offer.mutable_notes())[name] = note;
-    if (const Report& report = outcome.status().report(); report.has_empty_input())
-      *offer.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
-    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-    WriteOnce(std::move(offer));
-    RequireOnShare(store_, plan_, [&] { return store_.Stat(OfferUrl()).has_value(); });
-    if (auto status = FindPublished()) return std::move(*status);
-    throw Error(ErrorKind::kInput, std::format("the job was withdrawn from {}", url_));
-  }
-
   std::optional<JobStatus> FindPublished() const override {
+    const auto verdict = ReadVerdict();
+    return verdict && WordOf(verdict) == ending::Word::kCommit ? std::optional(verdict->status())
+                                                               : std::nullopt;
+  }
+
+  ending::Past ReadHistory() override { return ending::Past::kNothing; }
+
+  // A withdrawn offer has no status.
+  std::optional<Outcome> ReadVerdict() const override {
     const auto offer = Read(OfferUrl());
-    if (!offer || offer->status().state() != JobStatus::COMMITTED) return std::nullopt;
-    return offer->status();
+    if (!offer) return std::nullopt;
+    Outcome verdict;
+    *verdict.mutable_status() = offer->status();
+    *verdict.mutable_parts() = offer->parts();
+    return offer->has_status() ? verdict : Cancelled(StatusOf(plan_));
   }
 
-  bool IsBare() const override {
-    const ResultOffer offer = Read(OfferUrl()).value_or(ResultOffer());
-    if (offer.parts().empty()) return store_.ListNames(url_).size() <= 1;
-    return std::ssize(MissingParts(store_, plan_, offer.parts())) == offer.parts_size();
+  void WriteVerdict(const Outcome& outcome) const override {
+    ResultOffer offer;
+    offer.set_format_version(FormatVersionOf(offer));
+    offer.set_turn(plan_.submitted_us());
+    if (WordOf(outcome) == ending::Word::kCommit) {
+      *offer.mutable_status() = outcome.status();
+      *offer.mutable_parts() = outcome.parts();
+      offer.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
+      for (const auto& [name, note] : NotesOf(plan_)) (*offer.mutable_notes())[name] = note;
+      if (const Report& report = outcome.status().report(); report.has_empty_input())
+        *offer.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
+    }
+    store_.PutIfAbsent(OfferUrl(), ToJson(offer));
   }
 
-  // Nobody commits an offer unless its job's ending says so.
-  bool HasOpenAttempt() const override { return false; }
-
-  void Withdraw(int64_t /*now_us*/, const MountWatch& /*mounts*/) const override {
-    // A bare mount point says nothing of what others can still write.
-    if (store_.ListNames(url_).empty()) throw UnseenOutputError(plan_);
-    WriteOnce({});
-  }
-
-  // No part goes. Restored records may call a job failed whose parts are in a snapshot, so only the catalog
-  // tells which are unused.
-  void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
-    // By this, the client finds the parts.
-    if (SeesOutput(store_, plan_)) WriteOnce({});
+  // No part goes, since only the catalog tells which are unused. The client finds them by the offer.
+  void DeleteLeftovers(ending::Told told) const override {
+    const auto withdraw = [&] {
+      WriteVerdict({});
+      return WordOf(ReadVerdict());
+    };
+    if (SeesOutput(store_, plan_) &&
+        !Prove({ending::Kind::kIceberg, told, ending::Past::kNothing, WordOf(ReadVerdict())}, withdraw)
+             .marker_goes)
+      return;
     store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(RunIdOf(plan_)));
     store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(RunIdOf(plan_)));
   }
@@ -93,12 +95,6 @@ class IcebergOutput : public Output {
   std::optional<ResultOffer> Read(const std::string& url) const {
     ResultOffer offer;
     return ReadRecord(store_, url, offer) ? std::optional(std::move(offer)) : std::nullopt;
-  }
-
-  void WriteOnce(ResultOffer offer) const {
-    offer.set_format_version(FormatVersionOf(offer));
-    offer.set_turn(plan_.submitted_us());
-    store_.PutIfAbsent(OfferUrl(), ToJson(offer));
   }
 
   Store& store_;
@@ -113,7 +109,7 @@ std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& 
   return std::make_unique<IcebergOutput>(store, plan, store_pool);
 }
 
-delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delta::CleanOptions& options,
+delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const EndingOf& ending_of, bool dry_run,
                                    Pool& store_pool) {
   Plan job;
   *job.mutable_spec() = spec;
@@ -122,17 +118,16 @@ delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delt
   for (const ObjectInfo& probe : store.List(root)) {
     if (!delta::IsJobMarker(probe)) continue;
     const std::vector<std::string> names = absl::StrSplit(probe.url.substr(root.size() + 1), '/');
-    if (!options.has_ended(names[0], {&probe, 1})) {
+    const ending::Told told = ending_of(names[0], {&probe, 1});
+    if (told == ending::Told::kNothing) {
       cleaning.unfinished_jobs.push_back(names[0]);
       continue;
     }
     job.set_run_id(names[0]);
     job.mutable_spec()->clear_partition();
     if (names.size() > 2) *job.mutable_spec()->mutable_partition() = ParsePartition(names[1]);
-    const IcebergOutput output(store, job, store_pool);
-    if (!options.dry_run) output.Withdraw(0, MountWatch());
     cleaning.deleted.push_back(probe);
-    if (!options.dry_run) output.DeleteUnusedParts({});
+    if (!dry_run) IcebergOutput(store, job, store_pool).DeleteLeftovers(told);
   }
   return cleaning;
 }

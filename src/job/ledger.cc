@@ -85,6 +85,18 @@ std::string PackedJson(Record record) {
   return ToJson(record);
 }
 
+// What proved an ending proves it again, so the run takes the next name.
+template <typename Record>
+bool IsDamagedEnding(const std::function<void()>& read) {
+  try {
+    read();
+    return false;
+  } catch (const DamagedRecord&) {
+    if (std::is_same_v<Record, Ending>) return true;
+    throw;
+  }
+}
+
 Error NoPlanError(const std::string& state_url) {
   return {ErrorKind::kInput, std::format("a worker finds no plan under {}", state_url),
           "every node must see the same files under --state"};
@@ -118,7 +130,9 @@ template <typename Record>
 std::optional<Record> Ledger::ReadOfRun(const std::string& job_id, const char* stem, const Plan* plan) const {
   std::optional<Plan> stored;
   for (int number = 1;; ++number) {
-    auto record = Read<Record>(job_id, RecordName(stem, number).c_str());
+    std::optional<Record> record;
+    if (IsDamagedEnding<Record>([&] { record = Read<Record>(job_id, RecordName(stem, number).c_str()); }))
+      continue;
     if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlanName);
     if (stored) plan = &*stored;
     if (!record || plan == nullptr || IsOfRunId(record->status(), RunIdOf(*plan), plan->submitted_us()))
@@ -130,7 +144,10 @@ template <typename Record>
 Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
   const JobStatus& own = record.status();
   for (int number = 1;; ++number) {
-    Record first = WriteOnce(own.job_id(), RecordName(stem, number).c_str(), record);
+    Record first;
+    if (IsDamagedEnding<Record>(
+            [&] { first = WriteOnce(own.job_id(), RecordName(stem, number).c_str(), record); }))
+      continue;
     if (IsOfRunId(first.status(), own.run_id(), own.submitted_us())) return first;
   }
 }

@@ -13,7 +13,7 @@
 
 namespace nearjoin {
 
-inline constexpr const char* kAttemptsFolder = "attempts";  // See job/recorded_attempts.h.
+inline constexpr const char* kAttemptsFolder = "attempts";  // Working files of release 0.3.0.
 
 // Who saves a record of progress, and why.
 struct ProgressStamp {
@@ -66,7 +66,7 @@ class Ledger {
   Progress ReadProgress(const Plan& plan, Pool& store_pool) const;
 
   // The first outcome and the first ending to be stored for a run win. Each method returns the winner.
-  // Those that another run left under the same id do not count.
+  // Those that another run left under the same id do not count, and nor does an ending that is damaged.
   Outcome Decide(const Outcome& proposal) const;
   JobStatus End(const JobStatus& proposal) const;
   std::optional<Outcome> ReadOutcome(const Plan& plan) const;

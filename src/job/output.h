@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "delta/clean.h"
+#include "job/ending_rules.h"
 #include "plan/plan.pb.h"
-#include "store/mount_watch.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -41,23 +42,30 @@ class Output {
 
   // Whether the job would replace any rows if it were published now.
   virtual bool HasRows() const = 0;
-  // Shows the outcome's parts to readers. Returns its status, or that as SUPERSEDED. Safe to repeat and race.
-  virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
   // The job's ending, if the output itself proves that the job was published there.
   virtual std::optional<JobStatus> FindPublished() const = 0;
-  // Of a published job that has not ended. Takes that version back, and throws, if its files have been
-  // deleted.
-  virtual void UndoIfVacuumed(int64_t /*version*/, int64_t /*now_us*/) const {}
-  // Whether what it shows has none of its rows beside it, as after a write to a bare mount point.
-  virtual bool IsBare() const { return false; }
-  // Whether a write that would publish the job has begun, and may still land.
-  virtual bool HasOpenAttempt() const = 0;
-  // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.
-  // One file has no way to stop an attempt that is open, until another job replaces it.
-  // `mounts` began before the caller last looked for the job, which must have been on the real share.
-  virtual void Withdraw(int64_t now_us, const MountWatch& mounts) const = 0;
-  // Of a job that has ended, or a draft. Deletes those files in its folders that no reader can need.
-  virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;
+  // The run with this plan's id, if only the output remembers it. Throws kUsage if it had other options.
+  virtual std::optional<JobStatus> FindEarlierRun() const { return std::nullopt; }
+
+  // The steps of one try at ending the job, as in job/ending_rules.h. Each is safe to repeat and to race.
+  // This throws instead of returning kNoAnswer.
+  virtual ending::Past ReadHistory() = 0;
+  virtual std::optional<Outcome> ReadVerdict() const = 0;
+  virtual void WriteVerdict(const Outcome& outcome) const = 0;
+  // Does all but the last write, on the history that was read. Every call must give the same outcome. Throws
+  // if its parts are lost or do not fit. False if the history must be read again.
+  virtual bool Stage(const Outcome& /*outcome*/, int64_t /*now_us*/) { return true; }
+  virtual void RequireWritableHistory() const {}
+  // Shows what was staged to readers. False if the history must be read again to tell.
+  virtual bool Publish() { return false; }
+  virtual void Void(int64_t /*now_us*/) {}
+  // Once the history has the run.
+  virtual std::optional<int64_t> PublishedVersion() const { return std::nullopt; }
+  // Takes that version back if its files have been deleted, and returns why.
+  virtual std::optional<Error> UndoIfVacuumed(int64_t /*now_us*/) const { return std::nullopt; }
+
+  // Of a job that has ended. Deletes those of its files that the rules let go.
+  virtual void DeleteLeftovers(ending::Told told) const = 0;
   // If not, the job's records are deleted when it ends, and its id may be used again.
   virtual bool KeepsRecords() const { return true; }
 };
@@ -66,6 +74,15 @@ class Output {
 std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& store_pool);
+
+// How a clean-up may write the verdict that a deletion needs.
+enum class Writing : uint8_t { kReal, kPretended, kBarred };
+// Judges a run's files in a table. `run` needs only its output, its id and the version that it pinned.
+delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const delta::State& log,
+                        Writing writing = Writing::kReal);
+
+// The store for one try at the plan's output, which then meets one and the same folder throughout.
+std::shared_ptr<Store> HoldOutput(Store& store, const Plan& plan);
 
 // Where the clusters that have lately written a Delta table keep their records.
 std::set<std::string> StatesOfWriters(Store& store, const std::string& table_url);

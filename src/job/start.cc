@@ -1,6 +1,7 @@
 #include "job/start.h"
 
 #include "job/commit.h"
+#include "job/ending.h"
 #include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/old_snapshots.h"
@@ -46,6 +47,8 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     saved.outcome->mutable_status()->set_state(JobStatus::SUPERSEDED);
   }
   if (!saved.sees_output || saved.outcome) return saved;
+  saved.awaits_log = AwaitsLog(store, *plan);
+  if (saved.awaits_log) return saved;
   if (const auto doubt = DoubtAboutInputs(store, *plan, store_pool)) {
     saved.outcome = Failed(StatusOf(*plan), ToFailure(*doubt));
     return saved;

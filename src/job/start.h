@@ -14,6 +14,7 @@ struct Saved {
   std::optional<Outcome> outcome;  // Set if the job must end without running.
   Progress progress;
   std::optional<Error> misfit;  // Why the plan still has no steps.
+  bool awaits_log = false;
 };
 
 // With the time that it is predicted to take.

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "delta/actions.h"
-#include "delta/attempts.h"
 #include "delta/clean.h"
 #include "delta/columns.h"
 #include "delta/deletion_vector.h"
@@ -18,8 +17,8 @@
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/output.h"
-#include "job/recorded_attempts.h"
 #include "job/stored_parts.h"
+#include "job/verdicts.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
@@ -43,6 +42,16 @@ delta::Json NoteAt(Store& store, const std::string& url, int64_t version, const 
     });
   });
   return found;
+}
+
+// Enough to find the job in a log.
+delta::Publication IdentityOf(const Plan& plan) {
+  return {.job_id = RunIdOf(plan),
+          .submitted_us = plan.submitted_us(),
+          .pinned_version = plan.pinned_version(),
+          .turn_version = plan.has_turn_version() ? std::optional(plan.turn_version()) : std::nullopt,
+          .partition_key = plan.spec().partition().key(),
+          .partition_value = plan.spec().partition().value()};
 }
 
 class TableOutput : public Output {
@@ -78,8 +87,60 @@ class TableOutput : public Output {
 
   bool HasRows() const override { return delta::WouldReplaceRows(store_, url_, EmptyPublication()); }
 
-  JobStatus Publish(const Outcome& outcome, int64_t now_us) const override {
-    JobStatus status = outcome.status();
+  std::optional<JobStatus> FindPublished() const override {
+    const auto version = delta::FindPublished(store_, url_, IdentityOf(plan_));
+    if (!version) return std::nullopt;
+    JobStatus status = StatusOf(plan_);
+    if (auto report = ReportAt(*version)) *status.mutable_report() = std::move(*report);
+    status.set_state(JobStatus::COMMITTED);
+    status.set_progress(1);
+    status.mutable_report()->set_version(*version);
+    return status;
+  }
+
+  ending::Past ReadHistory() override {
+    const delta::Standing standing = publisher_.Read();
+    version_ = standing.version;
+    if (PastOf(standing) == ending::Past::kNoAnswer) throw ShortLogError(plan_);
+    return PastOf(standing);
+  }
+
+  std::optional<Outcome> ReadVerdict() const override {
+    const auto verdict = nearjoin::ReadVerdict(store_, plan_);
+    return verdict ? std::optional(verdict->outcome()) : std::nullopt;
+  }
+
+  void WriteVerdict(const Outcome& outcome) const override { nearjoin::WriteVerdict(store_, plan_, outcome); }
+
+  bool Stage(const Outcome& outcome, int64_t now_us) override {
+    if (!publisher_.Stage(PublicationOf(outcome, now_us))) return false;
+    if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty())
+      throw VacuumedError(*missing.begin());
+    return true;
+  }
+
+  void RequireWritableHistory() const override { publisher_.RequireWritableLog(); }
+  bool Publish() override { return (version_ = publisher_.Publish()).has_value(); }
+  void Void(int64_t now_us) override { publisher_.Void(now_us / 1000); }
+  std::optional<int64_t> PublishedVersion() const override { return version_; }
+
+  std::optional<Error> UndoIfVacuumed(int64_t now_us) const override {
+    const auto lost = delta::FindLostFile(store_, url_, RunIdOf(plan_), version_.value());
+    if (!lost || !delta::UndoIfBroken(store_, url_, RunIdOf(plan_), version_.value(), now_us / 1000))
+      return std::nullopt;
+    return VacuumedError(*lost);
+  }
+
+  void DeleteLeftovers(ending::Told told) const override {
+    const auto judge = [&](const std::string& /*run_id*/, auto /*files*/, const delta::State& log) {
+      return FateInTable(store_, plan_, told, log);
+    };
+    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), judge, pool_);
+  }
+
+ private:
+  delta::Publication PublicationOf(const Outcome& outcome, int64_t now_us) const {
+    const JobStatus& status = outcome.status();
     delta::Publication publication = EmptyPublication();
     // A deposed leader may have decided on the parts of an earlier revision of the plan.
     if (!outcome.partition_schema().empty())
@@ -103,91 +164,15 @@ class TableOutput : public Output {
             {part.path(), part.size(), part.rows(), part.stats(), part.deletion_vector()});
       }
     }
-    publication.convert = [&](const ObjectInfo& file, const arrow::Schema& columns,
-                              const delta::Names& blanks, bool is_optional, Upload& upload) {
+    publication.convert = [this](const ObjectInfo& file, const arrow::Schema& columns,
+                                 const delta::Names& blanks, bool is_optional, Upload& upload) {
       ConvertParquet(store_, file, columns, upload, blanks, is_optional);
     };
-    publication.read_back = [&](const ObjectInfo& copy) { return RowsIfSound(store_, copy); };
-    publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
-    publication.around_entry = [&](int64_t version, const std::function<void()>& write) {
-      // The decision may be old, and another tool's vacuum may have come since.
-      if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty())
-        throw VacuumedError(*missing.begin());
-      delta::MakeAttempt(store_, delta::NoteOfAttempt(url_, RunIdOf(plan_), version), now_us, [&] {
-        AttemptOnRecord(store_, plan_, now_us, [&] {
-          if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-          write();
-        });
-      });
-    };
-    if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
-      RequireOnShare(store_, plan_, [&] {
-        return NoteAt(store_, url_, *version, "nearjoinJobId") == RunIdOf(plan_) || FindPublished();
-      });
-      UndoIfVacuumed(*version, now_us);
-      status.mutable_report()->set_version(*version);
-    } else {
-      status.set_state(JobStatus::SUPERSEDED);
-    }
-    return status;
+    publication.read_back = [this](const ObjectInfo& copy) { return RowsIfSound(store_, copy); };
+    publication.before_replacing = [this](const delta::PinnedOutput& table) { RequireSameKind(table); };
+    return publication;
   }
 
-  std::optional<JobStatus> FindPublished() const override {
-    const auto version = delta::FindPublished(store_, url_, EmptyPublication());
-    if (!version) return std::nullopt;
-    // A first entry with nothing beside it was written to a bare mount point.
-    if (*version == 0 && store_.ListNames(url_).size() == 1) return std::nullopt;
-    JobStatus status = StatusOf(plan_);
-    if (auto report = ReportAt(*version)) *status.mutable_report() = std::move(*report);
-    status.set_state(JobStatus::COMMITTED);
-    status.set_progress(1);
-    status.mutable_report()->set_version(*version);
-    return status;
-  }
-
-  void UndoIfVacuumed(int64_t version, int64_t now_us) const override {
-    const auto lost = delta::FindLostFile(store_, url_, RunIdOf(plan_), version);
-    if (lost && delta::UndoIfBroken(store_, url_, RunIdOf(plan_), version, now_us / 1000))
-      throw VacuumedError(*lost);
-  }
-
-  bool IsBare() const override {
-    const auto is_there = [&](const delta::File& file) { return store_.Stat(file.url).has_value(); };
-    // A version may be replaced and cleaned up while its files are looked for.
-    for (int64_t version = -1;;) {
-      const delta::Table table = delta::ReadTable(store_, url_).value_or(delta::Table());
-      if (table.files.empty()) return store_.ListNames(url_).size() <= 1;
-      if (std::ranges::any_of(table.files, is_there)) return false;
-      if (std::exchange(version, table.version) == table.version) return true;
-    }
-  }
-
-  bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunIdOf(plan_)); }
-
-  void Withdraw(int64_t now_us, const MountWatch& mounts) const override {
-    // A bare mount point, or a wrong endpoint, says nothing of what others can still write.
-    if (!SeesOutput(store_, plan_) &&
-        (store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty() ||
-         (!IsS3(url_) && IsBare())))
-      throw UnseenOutputError(plan_);
-    const auto close_attempt = [&] {
-      delta::ForestallAttempt(store_, url_, RunIdOf(plan_), now_us / 1000);
-      if (HasOpenAttempt())
-        throw Error(ErrorKind::kInput, std::format("the job's entry may still reach the log of {}", url_));
-    };
-    // The job keeps its marker, and so its chance, while the store refuses to settle the matter.
-    close_attempt();
-    mounts.RequireNoChange(url_);
-    DeleteUnusedParts({});
-    close_attempt();
-  }
-
-  void DeleteUnusedParts(const Outcome& outcome) const override {
-    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), pool_,
-                           outcome.status().state() == JobStatus::COMMITTED);
-  }
-
- private:
   Error VacuumedError(const std::string& path) const {
     return {ErrorKind::kInput, std::format("{}/{} was deleted before the job could commit it", url_, path),
             "run the job again, and give VACUUM a retention that is longer than any job"};
@@ -219,14 +204,10 @@ class TableOutput : public Output {
   }
 
   delta::Publication EmptyPublication() const {
-    return {.job_id = RunIdOf(plan_),
-            .submitted_us = plan_.submitted_us(),
-            .pinned_version = plan_.pinned_version(),
-            .turn_version = plan_.has_turn_version() ? std::optional(plan_.turn_version()) : std::nullopt,
-            .schema = plan_.has_index() ? IndexSchema(plan_.base()) : ResultSchema(plan_),
-            .units = plan_.has_index() ? delta::Units() : delta::UnitsOf(*ResultColumns(plan_)),
-            .partition_key = plan_.spec().partition().key(),
-            .partition_value = plan_.spec().partition().value()};
+    delta::Publication publication = IdentityOf(plan_);
+    publication.schema = plan_.has_index() ? IndexSchema(plan_.base()) : ResultSchema(plan_);
+    if (!plan_.has_index()) publication.units = delta::UnitsOf(*ResultColumns(plan_));
+    return publication;
   }
 
   Store& store_;
@@ -234,9 +215,38 @@ class TableOutput : public Output {
   const std::string url_;
   Pool& pool_;
   delta::PinnedOutput pinned_;
+  delta::Publisher publisher_{store_, url_, IdentityOf(plan_), &pool_};
+  std::optional<int64_t> version_;
 };
 
 }  // namespace
+
+delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const delta::State& log,
+                        Writing writing) {
+  delta::Publication job = IdentityOf(run);
+  const auto read_verdict = [&] {
+    const auto verdict = ReadVerdict(store, run);
+    if (!verdict) return ending::Word::kNone;
+    job.submitted_us = verdict->submitted_us();
+    job.pinned_version = verdict->pinned_version();
+    job.turn_version = verdict->has_turn_version() ? std::optional(verdict->turn_version()) : std::nullopt;
+    job.partition_value = verdict->partition_value();
+    return WordOf(verdict->outcome());
+  };
+  ending::Evidence seen{.ending = told, .refuses_writes = writing == Writing::kBarred};
+  try {
+    if (!delta::StandingOf(log, job).version) seen.verdict = read_verdict();
+  } catch (const DamagedRecord&) {
+    return {};
+  }
+  seen.history = PastOf(delta::StandingOf(log, job));
+  const ending::Proofs proofs = Prove(seen, [&] {
+    if (writing == Writing::kPretended) return ending::Word::kAbort;
+    WriteVerdict(store, run, Cancelled(StatusOf(run)));
+    return read_verdict();
+  });
+  return {proofs.parts_go, proofs.unneeded_parts_go, proofs.marker_goes};
+}
 
 std::set<std::string> StatesOfWriters(Store& store, const std::string& table_url) {
   constexpr int kEntriesRead = 100;

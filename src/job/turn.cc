@@ -4,6 +4,7 @@
 #include <chrono>
 #include <format>
 #include <optional>
+#include <ranges>
 #include <thread>
 
 #include "base/checksum.h"
@@ -38,8 +39,28 @@ std::string TurnLine(int64_t turn) {
   return std::format("{}{} {:08x}", kTurnLabel, turn, Crc32(std::to_string(turn)));
 }
 
+std::string OwnFolder(const Plan& draft) { return PartRoot(draft) + "/" + CompanionFolder(draft); }
+std::string ProbeUrl(const Plan& draft) { return OwnFolder(draft) + "/" + delta::kProbeName; }
+std::string ContentOfMarker(const Plan& draft) { return draft.state_url() + TurnLine(draft.submitted_us()); }
+
+// A second request could land after the job has ended, and bring the marker back.
 void PutMarker(Store& store, const Plan& draft) {
-  store.Put(JobMarkerUrl(draft), draft.state_url() + TurnLine(draft.submitted_us()));
+  RequirePutIfAbsent(store, OwnFolder(draft), delta::kProbeName);
+  store.PutOnce(JobMarkerUrl(draft), ContentOfMarker(draft));
+  store.Delete(ProbeUrl(draft));
+}
+
+// The verdicts of all past jobs lie beside the markers, and are not listed.
+std::vector<ObjectInfo> ListMarkers(Store& store, const Plan& draft, Pool& store_pool) {
+  const std::string root = JobMarkersFolder(draft);
+  std::vector<std::string> names = store.ListNames(root);
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  std::vector<std::vector<ObjectInfo>> folders(names.size());
+  store_pool.ParallelFor(names.size(),
+                         [&](size_t run) { folders[run] = store.List(root + "/" + names[run]); });
+  std::vector<ObjectInfo> markers;
+  std::ranges::copy_if(folders | std::views::join, std::back_inserter(markers), delta::IsJobMarker);
+  return markers;
 }
 
 std::string JobOfMarker(const std::string& url) {
@@ -49,12 +70,11 @@ std::string JobOfMarker(const std::string& url) {
 }
 
 // A listing has it more exactly than a look at one object.
-int64_t StampOfMarker(Store& store, const Plan& draft) {
-  const std::string marker = JobMarkerUrl(draft);
-  for (const ObjectInfo& object : store.List(marker.substr(0, marker.rfind('/')))) {
-    if (object.url == marker) return object.modified_ms * 1000;
+int64_t StampOfProbe(Store& store, const Plan& draft) {
+  for (const ObjectInfo& object : store.List(OwnFolder(draft))) {
+    if (object.url == ProbeUrl(draft)) return object.modified_ms * 1000;
   }
-  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", marker));
+  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", ProbeUrl(draft)));
 }
 
 // When the job was submitted, by the store's clock. Empty if that stands still.
@@ -63,9 +83,9 @@ std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::fun
   std::optional<int64_t> first_stamp;
   for (int reading = 1; reading <= kMostReadings; ++reading) {
     const int64_t age_before = age_us();
-    PutMarker(store, draft);
+    store.PutUnsynced(ProbeUrl(draft), ContentOfMarker(draft));
     const int64_t age_after = age_us();
-    const int64_t stamp = StampOfMarker(store, draft);
+    const int64_t stamp = StampOfProbe(store, draft);
     const bool is_coarse = stamp % kSecondUs == 0;
     Interval found{stamp - age_after, stamp + (is_coarse ? kSecondUs : kTickUs) - age_before};
     if (known && known->earliest_us <= found.latest_us && found.earliest_us <= known->latest_us)
@@ -100,7 +120,7 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
   };
   int64_t turn = began.earliest_us;
   for (const Rivals::Unfinished& other : rivals.unfinished) {
-    // A new marker has the turn of its node's clock, until the store has shown that to be wrong.
+    // A marker may have the turn of a wrong clock.
     if (other.turn > looked_us && other.marked_us > margin_us && began_later(other.marked_us)) continue;
     if (!began_later(other.turn) || other.marked_us <= margin_us) turn = std::max(turn, other.turn + 1);
   }
@@ -127,12 +147,11 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
                   const Age& age_us, Pool& store_pool) {
   std::vector<ObjectInfo> markers;
   try {
-    markers = store.List(JobMarkersFolder(draft));
+    markers = ListMarkers(store, draft, store_pool);
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kUnavailable) output.Pin();  // Its refusal says more.
     throw;
   }
-  std::erase_if(markers, [](const ObjectInfo& file) { return !file.url.ends_with(kJobMarkerName); });
   // Each failed try at this job leaves a marker, which must not make the next try longer. The oldest with its
   // id may be another cluster's.
   std::ranges::stable_sort(markers, {}, &ObjectInfo::modified_ms);
@@ -157,12 +176,11 @@ void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& riv
   const Interval own{draft.submitted_us(), draft.submitted_us()};
   ChooseTurn(draft, output, rivals, own, own.latest_us, rivals.waited_us);
   if (!age_us) return PutMarker(store, draft);
-  const int64_t written = draft.submitted_us();
   const Interval by_store = AskStore(store, draft, age_us).value_or(own);
   // This node's clock is the finer one, so it counts unless the store shows it to be wrong.
   const bool is_right = by_store.earliest_us <= own.latest_us && own.latest_us <= by_store.latest_us;
   ChooseTurn(draft, output, rivals, is_right ? own : by_store, by_store.latest_us, age_us());
-  if (draft.submitted_us() != written) PutMarker(store, draft);
+  PutMarker(store, draft);
 }
 
 void KeepTurn(Store& store, Plan& draft, const Plan& earlier) {
@@ -183,21 +201,27 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
     if (run == RunIdOf(plan) || JobOfRunId(run) != plan.job_id()) continue;
     Plan draft = plan;
     draft.set_run_id(run);
-    // With more than its marker, it is a job that had this id before.
-    const auto files_in = [&](const std::string& own) {
-      return store.List(PartRoot(draft) + "/" + own).size();
-    };
-    if (StateUrlInMarker(store.Get(JobMarkerUrl(draft)).value_or("")) == plan.state_url() &&
-        files_in(CompanionFolder(draft)) + files_in(PartFolder(draft)) == 1)
+    // With more than that, it is a job that had this id before.
+    const std::vector<ObjectInfo> files = store.List(OwnFolder(draft));
+    if (!files.empty() && std::ranges::all_of(files, delta::IsOfDraft) &&
+        StateUrlInMarker(store.Get(files.back().url).value_or("")) == plan.state_url() &&
+        store.List(PartRoot(draft) + "/" + PartFolder(draft)).empty())
       drafts.push_back(std::move(draft));
   }
   return drafts;
 }
 
-void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
-  for (const Plan& draft : FindOtherDrafts(store, plan)) {
-    OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
-  }
+void DeleteDraft(Store& store, const Plan& draft) {
+  store.Delete(ProbeUrl(draft));
+  store.Delete(JobMarkerUrl(draft));
+  const std::string own = draft.spec().single_file() ? "" : "/" + delta::CompanionFolder(RunIdOf(draft));
+  store.DeleteEmptyFolders(PartRoot(draft) + own);
+  const std::string& shared = draft.side_folder();
+  if (!shared.empty() && store.List(shared).empty()) store.DeleteEmptyFolders(shared);
+}
+
+void DeleteOtherDrafts(Store& store, const Plan& plan) {
+  for (const Plan& draft : FindOtherDrafts(store, plan)) DeleteDraft(store, draft);
 }
 
 }  // namespace nearjoin

@@ -40,7 +40,8 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
                   const Age& age_us, Pool& store_pool);
 
 // Sets the draft's `submitted_us`, which comes in as its command's beginning by this node's clock, and its
-// `turn_version`. Writes its marker. Without an age, this node's clock is taken on trust.
+// `turn_version`. Writes its marker, once the store has proved to honour put-if-absent. Without an age, this
+// node's clock is taken on trust.
 void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us);
 
 // In place of TakeTurn, if an earlier draft of the same command has taken one.
@@ -51,7 +52,9 @@ std::string StateUrlInMarker(const std::string& content);
 
 // The other tries at accepting this job, which have written their markers and nothing else.
 std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan);
+// Deletes only its marker, without which it could get no verdict.
+void DeleteDraft(Store& store, const Plan& draft);
 // Deletes their markers. None can succeed now that the plan has its id.
-void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool);
+void DeleteOtherDrafts(Store& store, const Plan& plan);
 
 }  // namespace nearjoin

@@ -32,6 +32,12 @@ constexpr double kLongestRetrySeconds = 0.5;
 // The request number of the surveys that a waiting client sends, to tell a busy leader from a dead one.
 constexpr uint64_t kPingNumber = 0;
 
+Error UnknownEndingError(const JobStatus& job) {
+  return {ErrorKind::kUnavailable,
+          std::format("it is unknown how job {} ends: {}", job.job_id(), job.store_fault()),
+          "once that is mended, run the same command again with the same job id"};
+}
+
 }  // namespace
 
 // The client's side of one request at a time, as a node on the loop.
@@ -72,6 +78,12 @@ class Client::Caller : public Node {
   }
 
   const std::optional<std::variant<Response, Error>>& outcome() const { return outcome_; }
+
+  // With a job whose ending is unknown. Without a cluster, nobody else will find it out.
+  double PatienceWithJob() const {
+    return options_.patience_seconds.value_or(options_.in_process ? 0 : kWatchSeconds);
+  }
+  double Now() const { return runtime_.Now(); }
 
   void Receive(const Address& from, Message message) override {
     const Response& response = message.response();
@@ -320,6 +332,7 @@ JobStatus Client::Cancel(const std::string& job_id, const std::function<void(con
   for (;;) {
     JobStatus status = Call(request).job();
     if (HasEnded(status)) return status;
+    if (status.ending_is_unknown()) throw UnknownEndingError(status);
     on_progress(status);
   }
 }
@@ -331,8 +344,13 @@ ClusterStatus Client::Survey() {
 }
 
 JobStatus Client::Await(JobStatus status, const std::function<void(const JobStatus&)>& on_progress) {
-  while (!HasEnded(status)) {
+  for (double known_at = caller_->Now(); !HasEnded(status);) {
     on_progress(status);
+    if (!status.ending_is_unknown()) {
+      known_at = caller_->Now();
+    } else if (caller_->Now() - known_at >= caller_->PatienceWithJob()) {
+      throw UnknownEndingError(status);
+    }
     status = Watch(status.job_id(), std::chrono::seconds(1));
   }
   return status;

@@ -23,7 +23,7 @@ struct ClientOptions {
   std::optional<double> patience_seconds;
 };
 
-// A refusal is thrown as its Error, and running out of patience as kUnavailable.
+// A refusal is thrown as its Error. Running out of patience is kUnavailable, and so is an unknown ending.
 class Client {
  public:
   Client(Host& host, ClientOptions options);

@@ -159,7 +159,7 @@ Host::Host(const HostOptions& options)
     : freeing_pool_(options.network && options.scratch.most_bytes > 0 ? 1 : 0),
       scratch_(OpenDisk(options.scratch.folder, std::bind_front(&Pool::Post, &freeing_pool_)),
                options.scratch.most_bytes.value_or(0)),
-      store_(OpenStore(options.served)),
+      store_(options.held.empty() ? OpenStore(options.served) : OpenStoreHolding(options.held)),
       compute_pool_(options.threads, options.work_gives_way ? kWorkNiceness : 0),
       store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads),
                   options.work_gives_way ? kWorkNiceness : 0),

@@ -22,6 +22,7 @@ struct HostOptions {
   ScratchOptions scratch;
   CacheOptions cache;
   std::vector<std::string> served;
+  std::vector<std::string> held;  // As in OpenStoreHolding, for a job without a cluster.
   std::optional<TransportOptions> network;
   // Spawned work runs at a lower priority, so that the loop and the network get their turn on busy cores.
   bool work_gives_way = false;

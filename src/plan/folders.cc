@@ -60,17 +60,19 @@ std::string LocalStateUrl(const JobSpec& spec) {
   return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
 }
 
-std::string FindSideFolder(const JobSpec& spec) {
-  const std::string& out = spec.out();
-  if (IsS3(out)) return LocalStateUrl(spec);
+std::string FileBehindLinks(const std::string& out) {
+  if (IsS3(out)) return out;
   const size_t slash = out.rfind('/');
   const std::string folder = out.substr(0, std::max<size_t>(slash, 1));
   const std::string file = FollowLinks(out);
   // The user's spelling stays where it can, since other nodes may reach the folder by other links.
-  if (file.empty() || file == std::filesystem::path(FollowLinks(folder)) / out.substr(slash + 1))
-    return LocalStateUrl(spec);
+  if (file.empty() || file == std::filesystem::path(FollowLinks(folder)) / out.substr(slash + 1)) return out;
+  return SpellThrough(folder, file).value_or(file);
+}
+
+std::string FindSideFolder(const JobSpec& spec) {
   JobSpec target = spec;
-  target.set_out(SpellThrough(folder, file).value_or(file));
+  target.set_out(FileBehindLinks(spec.out()));
   return LocalStateUrl(target);
 }
 

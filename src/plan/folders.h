@@ -23,6 +23,7 @@ inline constexpr const char* kWorkingFolder = "scratch";
 
 // Where a job without a cluster keeps its records: inside or beside its output.
 std::string LocalStateUrl(const JobSpec& spec);
+std::string FileBehindLinks(const std::string& out);
 // What all jobs for one .parquet output share. It lies beside the file that links lead to.
 std::string FindSideFolder(const JobSpec& spec);
 inline constexpr const char* kRunsFolder = "runs";

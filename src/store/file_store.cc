@@ -190,6 +190,7 @@ void SyncFolder(const std::string& folder) {
 class Folders {
  public:
   void Make(const ServedRoots& served, const fs::path& folder) {
+    if (folder.parent_path() == posix::kHandles) return;  // A folder that is held is never made again.
     const bool exists = StatusOf(folder).has_value();
     if (!folder.has_relative_path() || (exists && IsDurable(folder))) return;
     Make(served, folder.parent_path());
@@ -292,23 +293,11 @@ class FileUpload final : public Upload {
     }
   }
 
-  void RequireNeighbour(const std::string& path) override {
-    const Descriptor folder(entry_.path().parent_path(), O_PATH | O_DIRECTORY);
-    struct stat status{};
-    for (const fs::path& name : {fs::path(temporary_).filename(), fs::path(path)}) {
-      if (fstatat(folder.fd(), name.c_str(), &status, 0) != 0) Fail("write", path_, ENOENT);
-    }
-  }
-
   void Finish() override {
-    try {
-      Sync();
-      ReadBack();
-    } catch (const Error& error) {
-      throw RefusedUpload(error.kind(), error.what(), error.hint());
-    }
+    Sync();
+    ReadBack();
     // One that another upload has removed must not remove that one's in turn.
-    if (!StatusOf(temporary_) || HasLostItsMount()) Fail("write", path_, ENOENT);
+    if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later
     // does the same to this one.
     RemoveOtherTemporaries(entry_.path(), temporary_);
@@ -374,13 +363,6 @@ class FileUpload final : public Upload {
 
   static std::string VersionOf(const std::optional<struct stat>& status) {
     return status ? Describe("", *status).version : "";
-  }
-
-  // An entry may hold on to a folder that a share has covered or left since.
-  bool HasLostItsMount() const {
-    const auto held = StatusOf(entry_.path().parent_path());
-    const auto named = StatusOf(path_.parent_path());
-    return !held || !named || held->st_dev != named->st_dev;
   }
 
   // Nobody may read the new file who could not read the old one. So a step that is refused leaves it closed.
@@ -470,7 +452,7 @@ class FileStore final : public Store {
     const auto replaced = StatusOf(url);
     if (!replaced) return Stage(url, {});
     if (!S_ISREG(replaced->st_mode)) Fail("write", url, S_ISDIR(replaced->st_mode) ? EISDIR : EEXIST);
-    return std::make_unique<FileUpload>(served_, FollowLinks(url), replaced);
+    return std::make_unique<FileUpload>(served_, IsLink(url) ? FollowLinks(url) : url, replaced);
   }
 
   void Delete(const std::string& url) override {
@@ -524,6 +506,8 @@ class FileStore final : public Store {
 std::unique_ptr<Store> OpenFileStore(const ServedRoots& served) {
   return std::make_unique<FileStore>(served);
 }
+
+void MakeDurable(const std::string& folder) { Folders().Make(ServedRoots({}), folder); }
 
 std::vector<ObjectInfo> ListTemporaries(const std::string& path) {
   std::vector<ObjectInfo> files;

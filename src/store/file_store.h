@@ -11,6 +11,9 @@ namespace nearjoin {
 // `served` must outlive the store, which checks only the links that a listing comes across.
 std::unique_ptr<Store> OpenFileStore(const ServedRoots& served);
 
+// So that the folder, and those above it, outlast a power loss.
+void MakeDurable(const std::string& folder);
+
 // The hidden files of the uploads to `path` that are under way, or were killed. No listing shows them.
 std::vector<ObjectInfo> ListTemporaries(const std::string& path);
 

@@ -17,6 +17,8 @@
 
 namespace nearjoin::posix {
 
+inline constexpr const char* kHandles = "/proc/self/fd";
+
 inline bool IsMissing(int code) { return code == ENOENT || code == ENOTDIR; }
 
 Error Failure(std::string_view action, const std::string& path, int code);
@@ -39,7 +41,7 @@ class Descriptor {
   bool is_open() const { return fd_ >= 0; }
   int fd() const { return fd_; }
   // It leads to what was opened, whatever has become of that path.
-  std::filesystem::path handle() const { return std::format("/proc/self/fd/{}", fd_); }
+  std::filesystem::path handle() const { return std::format("{}/{}", kHandles, fd_); }
 
  private:
   int fd_;

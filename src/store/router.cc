@@ -1,4 +1,5 @@
 // OpenStore: checks each URL, and passes the call to the store for its scheme, with a deadline.
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <mutex>
@@ -7,6 +8,7 @@
 #include "base/pool.h"
 #include "store/deadline.h"
 #include "store/file_store.h"
+#include "store/held_folder.h"
 #include "store/s3_store.h"
 #include "store/served_roots.h"
 #include "store/store.h"
@@ -33,6 +35,7 @@ class Schemes {
 
   Store& Unconfined(const std::string& url) { return IsS3(url) ? StoreFor(url) : *all_files_; }
 
+  const ServedRoots& served() const { return served_; }
   uint64_t TimesOverloaded() const { return has_s3_ ? s3_->TimesOverloaded() : 0; }
 
  private:
@@ -58,11 +61,34 @@ class Schemes {
   std::atomic<bool> has_s3_ = false;
 };
 
+// The way of a store's calls. Those for the `paths` go through the folder that it holds.
+struct Route {
+  using Pick = Store& (Schemes::*)(const std::string&);
+
+  bool Reaches(const std::string& url) const {
+    return held && IsWithin(url, held->folder()) && !(lets_go && held->IsDeleted());
+  }
+  bool Holds(const std::string& url) const {
+    return std::ranges::any_of(paths, std::bind_front(IsWithin, url)) && Reaches(url);
+  }
+
+  template <typename Method, typename... Arguments>
+  auto Call(Pick pick, const std::string& url, Method method, const Arguments&... arguments) const {
+    Store& store = std::invoke(pick, schemes, url);
+    return Holds(url) ? held->Call(method, arguments...) : std::invoke(method, store, arguments...);
+  }
+
+  std::shared_ptr<Schemes> schemes;
+  std::unique_ptr<HeldFolder> held;
+  std::vector<std::string> paths;
+  bool lets_go = false;  // Of a folder that is deleted.
+};
+
 class RoutedUpload final : public Upload {
  public:
-  RoutedUpload(const std::shared_ptr<Schemes>& schemes, const std::string& url)
-      : url_(url), state_(WithDeadline(url, [schemes, url] {
-          return std::make_shared<State>(schemes, schemes->Writer(url).StartUpload(url));
+  RoutedUpload(const std::shared_ptr<const Route>& route, const std::string& url)
+      : url_(url), state_(WithDeadline(url, [route, url] {
+          return std::make_shared<State>(route, route->Call(&Schemes::Writer, url, &Store::StartUpload, url));
         })) {}
 
   // Dropping an upload calls the store too.
@@ -81,9 +107,6 @@ class RoutedUpload final : public Upload {
   void Append(std::string_view bytes) override {
     Call([bytes](Upload& upload) { upload.Append(bytes); });
   }
-  void RequireNeighbour(const std::string& path) override {
-    Call([path](Upload& upload) { upload.RequireNeighbour(path); });
-  }
   void Finish() override {
     Call(&Upload::Finish, std::chrono::duration<double>(Clock::now() - began_).count());
   }
@@ -96,7 +119,7 @@ class RoutedUpload final : public Upload {
       if (const std::unique_lock lock(in_use, std::try_to_lock); lock) upload.reset();
     }
 
-    std::shared_ptr<Schemes> schemes;
+    std::shared_ptr<const Route> route;
     std::unique_ptr<Upload> upload;
     std::mutex in_use;  // A call that was given up drops the upload itself, once it returns.
   };
@@ -109,7 +132,9 @@ class RoutedUpload final : public Upload {
           url_,
           [state = state_, step = std::move(step)] {
             const std::lock_guard lock(state->in_use);
-            if (state->upload) step(*state->upload);
+            if (!state->upload) return;
+            const auto& held = state->route->held;
+            held ? held->Naming([&] { step(*state->upload); }) : step(*state->upload);
           },
           least_seconds);
     } catch (...) {
@@ -127,11 +152,8 @@ class RoutedUpload final : public Upload {
 class RoutingStore final : public Store {
   // The call gets copies of its arguments. The stores touch the caller's bytes only under HoldCaller.
   template <typename Method, typename... Arguments>
-  auto Call(Store& (Schemes::*pick)(const std::string&), const std::string& url, Method method,
-            const Arguments&... arguments) {
-    return WithDeadline(url, [=, schemes = schemes_] {
-      return std::invoke(method, std::invoke(pick, schemes, url), arguments...);
-    });
+  auto Call(Route::Pick pick, const std::string& url, Method method, const Arguments&... arguments) {
+    return WithDeadline(url, [=, route = route_] { return route->Call(pick, url, method, arguments...); });
   }
   template <typename Method>
   auto Query(Method method, const std::string& url) {
@@ -143,8 +165,16 @@ class RoutingStore final : public Store {
   }
 
  public:
-  explicit RoutingStore(const std::vector<std::string>& served)
-      : schemes_(std::make_shared<Schemes>(served)) {}
+  explicit RoutingStore(Route route) : route_(std::make_shared<const Route>(std::move(route))) {}
+
+  std::shared_ptr<Store> Hold(const std::string& folder) override {
+    if (IsS3(folder) || folder == "/") return Store::Hold(folder);
+    return WithDeadline(folder, [folder, route = route_] {
+      const std::string path = route->Reaches(folder) ? route->held->PathOf(folder) : folder;
+      return std::make_shared<RoutingStore>(Route{
+          route->schemes, std::make_unique<HeldFolder>(route->schemes->served(), folder, path), {folder}});
+    });
+  }
 
   std::vector<ObjectInfo> List(const std::string& folder) override { return Query(&Store::List, folder); }
   std::vector<std::string> ListNames(const std::string& folder) override {
@@ -178,11 +208,14 @@ class RoutingStore final : public Store {
   void PutUnsynced(const std::string& url, std::string_view bytes) override {
     Change(&Store::PutUnsynced, url, bytes);
   }
+  void PutOnce(const std::string& url, std::string_view bytes) override {
+    Change(&Store::PutOnce, url, bytes);
+  }
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     return Change(&Store::PutIfAbsent, url, bytes);
   }
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
-    return std::make_unique<RoutedUpload>(schemes_, url);
+    return std::make_unique<RoutedUpload>(route_, url);
   }
   void RequireSafeUpload(const std::string& folder, uint64_t bytes) override {
     Change(&Store::RequireSafeUpload, folder, bytes);
@@ -192,12 +225,12 @@ class RoutingStore final : public Store {
   void DeleteEmptyFolders(const std::string& folder) override { Change(&Store::DeleteEmptyFolders, folder); }
 
   uint64_t TimesOverloaded() const override {
-    return schemes_->TimesOverloaded() + deadline::LateAnswers() - late_answers_before_;
+    return route_->schemes->TimesOverloaded() + deadline::LateAnswers() - late_answers_before_;
   }
   std::string UnansweredUrl() const override { return deadline::UnansweredUrl(); }
 
  private:
-  std::shared_ptr<Schemes> schemes_;
+  std::shared_ptr<const Route> route_;
   std::once_flag requesters_started_;
   std::optional<Pool> requesters_;
   const uint64_t late_answers_before_ = deadline::LateAnswers();  // The count is the whole process's.
@@ -206,7 +239,19 @@ class RoutingStore final : public Store {
 }  // namespace
 
 std::unique_ptr<Store> OpenStore(const std::vector<std::string>& served) {
-  return std::make_unique<RoutingStore>(served);
+  return std::make_unique<RoutingStore>(Route{std::make_shared<Schemes>(served)});
+}
+
+std::unique_ptr<Store> OpenStoreHolding(const std::vector<std::string>& paths) {
+  std::filesystem::path folder = IsS3(paths.front()) ? "/" : paths.front();
+  do {
+    folder = folder.parent_path();
+  } while (folder.has_relative_path() && !IsFolder(folder));
+  if (!folder.has_relative_path()) return OpenStore();
+  MakeDurable(folder);
+  const auto schemes = std::make_shared<Schemes>(std::vector<std::string>());
+  return std::make_unique<RoutingStore>(Route{
+      schemes, std::make_unique<HeldFolder>(schemes->served(), folder, folder), paths, /*lets_go=*/true});
 }
 
 }  // namespace nearjoin

@@ -154,6 +154,10 @@ class S3Store final : public Store {
     upload->Finish();
   }
 
+  void PutOnce(const std::string& url, std::string_view bytes) override {
+    PutS3ObjectOnce(session_, url, bytes);
+  }
+
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     for (int round = 0; round < kRounds; ++round) {
       if (PutS3Object(session_, url, bytes, IfExists::kKeep)) return true;

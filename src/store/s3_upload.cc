@@ -66,9 +66,6 @@ class MultipartUpload final : public Upload {
 
   void Finish() override {
     if (FinishUnlessReplaced()) return;
-    if (is_refused_for_good_)
-      throw RefusedUpload(ErrorKind::kUnavailable,
-                          std::format("cannot write {}: it was deleted meanwhile", url_));
     throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
   }
 
@@ -120,14 +117,7 @@ class MultipartUpload final : public Upload {
 
   template <typename Attempt>
   bool Replace(const Attempt& attempt, std::optional<int> fatal = {}) {
-    int requests = 0;
-    const auto counted = [&] {
-      ++requests;
-      return attempt();
-    };
-    auto outcome = RunWrite(session_, counted, fatal);
-    // An earlier request may still land, if the old object is restored.
-    is_refused_for_good_ = requests == 1 && IsMissing(outcome);
+    auto outcome = RunWrite(session_, attempt, fatal);
     if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) return false;
     ResultOf(std::move(outcome), "write", url_);
     return true;
@@ -152,10 +142,21 @@ class MultipartUpload final : public Upload {
   std::string id_;
   std::string pending_;
   std::optional<PartSender> parts_;
-  bool is_refused_for_good_ = false;
 };
 
 }  // namespace
+
+void PutS3ObjectOnce(S3Session& session, const std::string& url, std::string_view bytes) {
+  const std::string checksum = ChecksumOf(bytes);
+  for (int failures = 1;; ++failures) {
+    auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
+    auto outcome = RequireETag(session.Send(&S3Client::PutObject, request));
+    // A store that says to slow down has turned the request away.
+    if (outcome.IsSuccess() || !IsSlowDown(outcome.GetError()) ||
+        !session.retries.PauseAfter(outcome.GetError(), failures))
+      return void(ResultOf(std::move(outcome), "write", url));
+  }
+}
 
 bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists) {
   const std::string checksum = ChecksumOf(bytes);

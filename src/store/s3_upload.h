@@ -15,6 +15,8 @@ enum class IfExists { kReplace, kKeep };
 
 // Writes the object in one request. False if the store says that it has kept an existing one.
 bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists);
+// As Store::PutOnce.
+void PutS3ObjectOnce(S3Session& session, const std::string& url, std::string_view bytes);
 
 // With `replaced_etag`, it replaces only the object with that ETag or, if that is empty, none.
 std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url,

@@ -25,9 +25,9 @@ Error ChangedError(const ObjectInfo& object) {
           "leave the inputs alone until the job ends, their permissions and links too, then run it again"};
 }
 
-void RequirePutIfAbsent(Store& store, const std::string& folder) {
-  const std::string url = std::format("{}/{}", folder, kJobMarkerName);
-  // The marker is never deleted here, so only a first write may win. A second try allows for someone
+void RequirePutIfAbsent(Store& store, const std::string& folder, std::string_view name) {
+  const std::string url = std::format("{}/{}", folder, name);
+  // It is never deleted here, so only a first write may win. A second try allows for someone
   // removing the whole folder in between.
   for (int attempt = 0; attempt < 3; ++attempt) {
     if (!store.PutIfAbsent(url, "probe")) return;

@@ -46,16 +46,7 @@ class Upload {
  public:
   virtual ~Upload() = default;
   virtual void Append(std::string_view bytes) = 0;
-  // Throws a passing fault unless the very folder that takes the upload has this relative path. A bare mount
-  // point lacks it, whenever the share comes and goes.
-  virtual void RequireNeighbour(const std::string& /*path*/) {}
   virtual void Finish() = 0;
-};
-
-// From Upload::Finish. Even as a passing fault, it tells that the upload has not replaced the object, and
-// never will.
-struct RefusedUpload : Error {
-  using Error::Error;
 };
 
 class Store {
@@ -115,13 +106,16 @@ Error ChangedError(const ObjectInfo& object);
 // File systems and S3, by each URL's scheme. With `served` roots, any URL outside them, also by way of a
 // symbolic link, throws kUsage.
 std::unique_ptr<Store> OpenStore(const std::vector<std::string>& served = {});
+// For a process that works on these `paths`, which lie in one folder. That is held, or the nearest above it
+// that exists, until it is deleted.
+std::unique_ptr<Store> OpenStoreHolding(const std::vector<std::string>& paths);
 
 // The form of a user's path that a Store takes: absolute, with no dot segments or trailing slash.
 std::string NormalizeUrl(const std::string& path);
 
+inline constexpr std::string_view kJobMarkerName = "_put_if_absent.probe";
 // Throws kUsage if the store under `folder` ignores put-if-absent, as some do silently.
 // It leaves one small object there, and is safe to race.
-void RequirePutIfAbsent(Store& store, const std::string& folder);
-inline constexpr std::string_view kJobMarkerName = "_put_if_absent.probe";
+void RequirePutIfAbsent(Store& store, const std::string& folder, std::string_view name = kJobMarkerName);
 
 }  // namespace nearjoin

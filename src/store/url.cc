@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kStatxMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers lack.
+
 std::string WithoutTrailingSlash(std::string url) {
   while (url.size() > 1 && url.back() == '/') url.pop_back();
   return url;

@@ -10,7 +10,6 @@
 namespace nearjoin {
 
 inline constexpr std::string_view kS3Scheme = "s3://";
-inline constexpr uint64_t kStatxMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers lack.
 
 inline bool IsS3(std::string_view url) { return url.starts_with(kS3Scheme); }
 

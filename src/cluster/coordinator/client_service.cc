@@ -205,8 +205,8 @@ void ClientService::NoteForestalled(const Admission& winner) {
   if (queue_.Find(winner.plan.job_id()) == nullptr && std::ranges::none_of(queue_.history().jobs(), is_its))
     queue_.Remember(*winner.ending);
   // Nobody waits for this, since the output may be what held the job up.
-  std::ignore = scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(),
-                                 plan = winner.plan] { DeleteForestalledDrafts(store, plan, pool); });
+  std::ignore = scope_.Succeeds(
+      [&store = runtime_.store(), plan = winner.plan] { DeleteForestalledDrafts(store, plan); });
 }
 
 Future<JobStatus> ClientService::Admit(const Pending& pending) {
@@ -344,6 +344,7 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
   QueuedJob& job = queue_.Add(std::move(admission.plan));
   job.is_new |= is_new;
   job.has_seen_output |= admission.is_new;
+  job.is_own |= admission.is_new;
   job.is_taken_over |= !job.has_seen_output;
   return &job;
 }
@@ -372,7 +373,9 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
     NoteForestalled(winner);
   }
   // If the outcome cannot be stored, the client hears why, and that the job has not ended.
-  co_return co_await Watch(job_id, kWaitingAnswerSeconds, true);
+  const JobStatus status = co_await Watch(job_id, kWaitingAnswerSeconds, true);
+  if (status.ending_is_unknown()) co_await queue_.Shelve(job_id).Within(scope_.life());
+  co_return status;
 }
 
 // Answers when the job ends, or after `seconds`.
@@ -406,6 +409,7 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     job = Enqueue(*admission);
     if (job == nullptr) co_return *admission->ending;
   }
+  job->watched_at = runtime_.Now();
   // Another leader may have ended the job, and told this client so.
   const auto stored = std::make_shared<std::optional<JobStatus>>();
   const bool asks_store =
@@ -428,6 +432,10 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     if (cancels) hooks_.cancel(*job);
   });
   const JobStatus* ended = queue_.FindEnded(job_id);
+  // Another client's cancel may have taken it off the queue.
+  job = queue_.Find(job_id);
+  if (ended == nullptr && job == nullptr)
+    throw Error(ErrorKind::kUnavailable, std::format("job '{}' has just left the queue", job_id));
   // Through the queue, so that no later answer goes back on this one.
   if (ended == nullptr && *stored) {
     Outcome outcome;

@@ -79,8 +79,6 @@ class Coordinator : public Node {
     if (!election_) return;
     opinions_.Receive(from, message);
     if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->StuckJob() : nullptr);
-    if (message.has_ping() && leader_) TellWholeRuns(from);
-    if (message.has_whole_runs()) whole_runs_ = {message.whole_runs(), runtime_.Now()};
     if (message.has_plea()) election_->OnPlea(from, message.plea());
   }
 
@@ -93,14 +91,6 @@ class Coordinator : public Node {
     opinions_.NoteLeading();
     leader_.emplace(runtime_, options_, roster_, opinions_, *epoch,
                     std::bind_front(&Coordinator::Note, this));
-    // In a longer gap, the job may have committed and its records been restored.
-    if (runtime_.Now() - whole_runs_.second < kReliefSeconds) leader_->queue().Inherit(whole_runs_.first);
-  }
-
-  void TellWholeRuns(const Address& standby) {
-    Message message;
-    *message.mutable_whole_runs() = leader_->queue().whole_runs();
-    if (message.whole_runs().run_ids_size() > 0) runtime_.Send(standby, std::move(message));
   }
 
   void Hear(const Address& worker, Heartbeat heartbeat) {
@@ -194,7 +184,6 @@ class Coordinator : public Node {
   SecondOpinions opinions_{runtime_, options_.state_url, roster_, [this] { return election_->Relieve(); }};
   std::optional<Election> election_;
   std::optional<Leader> leader_;
-  std::pair<WholeRuns, double> whole_runs_;  // With when the leader last told them.
   std::string noted_fault_;
   std::deque<Event> events_;
   Scope scope_{runtime_};

@@ -97,7 +97,7 @@ void Crews::Thin(std::vector<Candidate>& line) const {
   std::set<std::pair<std::string_view, std::string_view>> taken;
   std::vector<const QueuedJob*> held_up;
   for (const QueuedJob& job : queue_.jobs() | std::views::values) {
-    if (job.is_ending() && !job.stuck_since) taken.insert(RowsOf(job));
+    if (job.is_ending() && !job.waits_for_store()) taken.insert(RowsOf(job));
     if ((job.stage == kResting && job.is_held_up) || job.has_dead_table) held_up.push_back(&job);
   }
   std::vector<Candidate> kept;

@@ -8,7 +8,6 @@
 #include "job/empty_input.h"
 #include "job/history.h"
 #include "job/ledger.h"
-#include "job/origin.h"
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
@@ -115,7 +114,6 @@ Detached JobQueue::FollowStore() {
       }
       QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr;
       if (job == nullptr || job->is_ending()) continue;
-      if (!job->has_seen_output) LookAtOutput(job->plan);
       hooks_.on_decided(*job, *found.outcome);
     }
     is_known_ = true;
@@ -132,18 +130,6 @@ std::vector<std::string> JobQueue::JobsToLookAt() {
   for (const std::string& job_id : waiting | std::views::take(kWaitingJobsPerLook))
     chosen.push_back(looked_at_ = job_id);
   return chosen;
-}
-
-// For a job that ends without a start under this leader.
-Detached JobQueue::LookAtOutput(std::shared_ptr<const Plan> plan) {
-  for (;; co_await scope_.Sleep(kStuckRetrySeconds)) {
-    const bool sees_output = co_await scope_.Succeeds([&store = runtime_.store(), plan] {
-      if (!SeesOutput(store, *plan)) throw UnseenOutputError(*plan);
-    });
-    QueuedJob* job = Find(plan->job_id());
-    if (job != nullptr) job->has_seen_output |= sees_output;
-    if (job == nullptr || sees_output) co_return;
-  }
 }
 
 Detached JobQueue::FollowLinksOf(std::shared_ptr<const Plan> plan) {
@@ -208,37 +194,13 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   }
 }
 
-// If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
-// only when a client cancels it.
+bool JobQueue::HasLongBeenStuck(const QueuedJob& job) const {
+  return alone_ || (job.stuck_since && runtime_.Now() - *job.stuck_since > kReliefSeconds);
+}
+
+// If this leader has never seen the output, its own mount is probably missing.
 bool JobQueue::IsLastTry(const QueuedJob& job) const {
-  return alone_ || ((job.has_seen_output || job.is_cancelled) && job.stuck_since &&
-                    runtime_.Now() - *job.stuck_since > kReliefSeconds);
-}
-
-bool JobQueue::HasWholeRecords(const QueuedJob& job) const {
-  // Only a job that was found in its output has a version, and it has no stored outcome.
-  if (job.figures.report().has_version()) return false;
-  return job.has_seen_output || inherited_.contains(RunIdOf(*job.plan));
-}
-
-void JobQueue::Inherit(const Heartbeat& worker) {
-  if (worker.running().empty()) return;
-  const std::string run_id = RunIdOf(worker.run_id());
-  const QueuedJob* job = Find(JobOfRunId(run_id));
-  if (!is_known_ || (job != nullptr && !job->has_seen_output)) inherited_.insert(run_id);
-}
-
-WholeRuns JobQueue::whole_runs() const {
-  WholeRuns runs;
-  for (const QueuedJob& job : jobs_ | std::views::values) {
-    if (HasWholeRecords(job)) runs.add_run_ids(RunIdOf(*job.plan));
-  }
-  return runs;
-}
-
-bool JobQueue::GivesUp(const QueuedJob& job) const {
-  return job.is_cancelled && HasWholeRecords(job) && job.faulty_since &&
-         runtime_.Now() - *job.faulty_since > kReliefSeconds;
+  return (alone_ || job.has_seen_output) && HasLongBeenStuck(job);
 }
 
 Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
@@ -247,15 +209,30 @@ Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   job.shortage.reset();
   job.figures = proposal.status();
   job.figures.clear_failure();
-  job.reads_base =
-      job.figures.state() == JobStatus::COMMITTED && MayLackBaseRows(*job.plan, job.figures.report());
   const std::shared_ptr<const Plan> plan = job.plan;
-  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal))),
+  Scope& scope = commits_.try_emplace(job.id(), runtime_).first->second;
+  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal)), scope),
          /*may_be_told=*/false);
+}
+
+Future<> JobQueue::Shelve(std::string job_id) {
+  commits_.erase(job_id);
+  const auto job = jobs_.extract(job_id);
+  if (!job) co_return {};
+  closed_.insert(job_id);
+  closed_lately_.insert(job_id);
+  for (const auto& wake : job.mapped().watchers) wake();
+  std::ignore = notes_.Drop(job_id);
+  co_await scope_.Succeeds(
+      [ledger = Ledger(runtime_.store(), state_url_), job_id] { ledger.Dequeue(job_id); });
+  closed_.erase(job_id);
+  co_return {};
 }
 
 Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told) {
   jobs_.at(ending.job_id()).has_ending = true;
+  jobs_.at(ending.job_id()).is_unknown = false;
+  commits_.erase(ending.job_id());
   const Future<> notes_are_gone = notes_.Drop(ending.job_id()).Within(scope_.life());
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
@@ -327,35 +304,54 @@ Detached JobQueue::SweepLateWrites(std::string job_id) {
   }
 }
 
-Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal) {
+Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& proposal, Scope& scope) {
+  using enum CommitOptions::Faults;
+  CommitOptions options{
+      .now_us = runtime_.WallMicros(),
+      .is_witness = job.is_own || hooks_.is_witness(job.id()),
+      .counts = HasLongBeenStuck(job) ? kLasting : kNone,
+      .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kReliefSeconds};
+  const bool reads_base = proposal.status().state() == JobStatus::COMMITTED &&
+                          MayLackBaseRows(*job.plan, proposal.status().report());
+  if (reads_base && options.counts == kLasting && !alone_) {
+    if (!co_await hooks_.inputs_are_gone(*job.plan).Within(scope.life())) options.counts = kLastingOfOutput;
+  }
+  co_return options;
+}
+
+// Only a cancel does not wait a passing fault out.
+void JobQueue::NoteUnknown(QueuedJob& job, const Error& fault) const {
+  job.is_unknown = job.cancelled_at ? runtime_.Now() - *job.cancelled_at > kReliefSeconds
+                                    : fault.kind() != ErrorKind::kUnavailable && HasLongBeenStuck(job);
+}
+
+Future<> JobQueue::AwaitNextTry(const QueuedJob& job, Scope& scope) {
+  const double tried_at = runtime_.Now();
+  do {
+    co_await scope.Sleep(kStuckRetrySeconds);
+  } while (job.is_unknown && job.watched_at < tried_at && runtime_.Now() - tried_at < kUnknownRetrySeconds);
+  co_return {};
+}
+
+Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal, Scope& scope) {
   const double began = runtime_.Now();
-  for (JobStatus status;; co_await scope_.Sleep(kStuckRetrySeconds)) {
+  bool may_have_proposed_commit = false;
+  for (JobStatus status;; co_await AwaitNextTry(job, scope).Within(scope.life())) {
     try {
       if (!HasEnded(status)) {
-        const bool is_last_try = IsLastTry(job);
-        bool may_lack_inputs = job.reads_base && is_last_try && !alone_ && !job.is_cancelled;
-        if (may_lack_inputs)
-          may_lack_inputs = !co_await hooks_.inputs_are_gone(*job.plan).Within(scope_.life());
-        bool marker_is_gone = job.is_cancelled && is_last_try && !alone_ && IsS3(job.plan->spec().out());
-        if (marker_is_gone) marker_is_gone = co_await hooks_.marker_is_gone(*job.plan).Within(scope_.life());
-        if (job.is_cancelled && job.faulty_since && !HasWholeRecords(job)) {
-          const auto are_same = [&store = runtime_.store(), plan = job.plan] {
-            return Origin(store, *plan).has_same_records();
-          };
-          if (co_await scope_.Try(are_same)) inherited_.insert(RunIdOf(*job.plan));
-        }
-        const CommitOptions options{runtime_.WallMicros(),
-                                    is_last_try,
-                                    GivesUp(job),
-                                    may_lack_inputs,
-                                    /*may_have_landed=*/alone_ && status.has_store_fault(),
-                                    job.is_cancelled,
-                                    marker_is_gone};
+        status.Clear();
+        // A cancel still counts while the rehearsal fails.
+        if (job.cancelled_at && proposal->status().state() == JobStatus::COMMITTED)
+          proposal = std::make_shared<const Outcome>(Cancelled(proposal->status()));
+        CommitOptions options = co_await OptionsFor(job, *proposal, scope).Within(scope.life());
+        // Without a cluster, an earlier try's outcome may have gone with the output.
+        if (alone_ && may_have_proposed_commit) options.is_witness = false;
+        may_have_proposed_commit = proposal->status().state() == JobStatus::COMMITTED;
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };
-        status = co_await scope_.Try(commit);
-        if (!HasEnded(status)) throw Error(ErrorKind::kInput, status.store_fault());
+        status = co_await scope.Try(commit);
+        if (!HasEnded(status)) throw ToError(status.failure());
         Report& report = *status.mutable_report();
         // Only the wall clock counts the time between an earlier leader's outcome and this commit.
         AddCommit(report, std::max(report.seconds() + runtime_.Now() - began,
@@ -364,12 +360,15 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         status.clear_seconds_left();
         if (status.has_store_fault()) status.clear_activity();
         status.clear_store_fault();
+        status.clear_ending_is_unknown();
         JudgeLateness(status, runtime_.WallMicros());
       }
-      co_return co_await scope_.Try(
+      co_return co_await scope.Try(
           [ledger = Ledger(runtime_.store(), job.plan->state_url()), status] { return ledger.End(status); });
     } catch (const Error& error) {
       NoteFault(job, error);
+      job.is_unknown = false;
+      if (status.ending_is_unknown()) NoteUnknown(job, error);
     }
   }
 }

@@ -14,6 +14,7 @@
 #include "cluster/coordinator/queued_job.h"
 #include "cluster/coordinator/roster.h"
 #include "cluster/scope.h"
+#include "job/ending.h"
 
 namespace nearjoin {
 
@@ -24,7 +25,7 @@ class JobQueue {
     std::function<void(const JobStatus&)> on_ended;
     std::function<void(const std::string&)> note;
     std::function<Future<bool>(const Plan&)> inputs_are_gone;  // The workers say so.
-    std::function<Future<bool>(const Plan&)> marker_is_gone;   // Likewise.
+    std::function<bool(const std::string& job_id)> is_witness;
   };
 
   // A coordinator that is `alone` has no rival, nobody to hand a stuck job to, and exits when its job ends.
@@ -53,16 +54,13 @@ class JobQueue {
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.
   // Nobody hears an ending before it is stored, however long the store refuses it.
   Detached End(QueuedJob& job, Outcome proposal);
+  // Takes a job whose ending is unknown off the queue, until a client asks about it again.
+  Future<> Shelve(std::string job_id);
   void NoteFault(QueuedJob& job, const Error& fault);
-  // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
+  // For longer than a standby needs to take over.
+  bool HasLongBeenStuck(const QueuedJob& job) const;
+  // Whether a lasting fault at the job's start should now fail it.
   bool IsLastTry(const QueuedJob& job) const;
-
-  // The jobs whose output this leader has seen, or one before it that told it so. Their records were not
-  // restored since, so a cancel that is stored there has not come after a commit.
-  WholeRuns whole_runs() const;
-  void Inherit(const WholeRuns& runs) { inherited_.insert(runs.run_ids().begin(), runs.run_ids().end()); }
-  // The same holds for a job that a worker is still at, since a restore stops every node.
-  void Inherit(const Heartbeat& worker);
 
   // The history is kept in the store too, so that the next leader has it.
   const History& history() const { return history_; }
@@ -79,19 +77,18 @@ class JobQueue {
   Detached FollowStore();
   // The jobs that a rival may have decided: all that run, and in turn a few of the others.
   std::vector<std::string> JobsToLookAt();
-  Detached LookAtOutput(std::shared_ptr<const Plan> plan);
   Detached FollowLinksOf(std::shared_ptr<const Plan> plan);
   Detached KeepHistory();
   Future<> SaveHistory(History history);
-  Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
+  Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal, Scope& scope);
+  Future<CommitOptions> OptionsFor(const QueuedJob& job, const Outcome& proposal, Scope& scope);
+  void NoteUnknown(QueuedJob& job, const Error& fault) const;
+  Future<> AwaitNextTry(const QueuedJob& job, Scope& scope);
   // An ending that `may_be_told` already, by an earlier leader, is not held back for the clean-up.
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bool may_be_told);
   Future<bool> CleanUp(std::function<void(Store&, const Plan&, Pool&)> step,
                        std::shared_ptr<const Plan> plan);
   Detached SweepLateWrites(std::string job_id);
-  // Whether a cancel should no longer wait for the output.
-  bool GivesUp(const QueuedJob& job) const;
-  bool HasWholeRecords(const QueuedJob& job) const;
   void Close(const JobStatus& ending);
 
   Runtime& runtime_;
@@ -104,10 +101,10 @@ class JobQueue {
   bool has_tried_history_ = alone_;
   double state_answered_at_ = -std::numeric_limits<double>::infinity();
   std::map<std::string, QueuedJob> jobs_;
-  std::set<std::string> closed_;         // They have ended, but the store's queue still has them.
-  std::set<std::string> closed_lately_;  // Since the last look at the store began.
-  std::string looked_at_;                // The last of the waiting jobs to have had its turn.
-  std::set<std::string> inherited_;
+  std::set<std::string> closed_;          // They have ended, but the store's queue still has them.
+  std::set<std::string> closed_lately_;   // Since the last look at the store began.
+  std::string looked_at_;                 // The last of the waiting jobs to have had its turn.
+  std::map<std::string, Scope> commits_;  // Of the jobs that are ending.
   std::deque<JobStatus> ended_;
   History history_;
   Future<>::Promise on_history_;

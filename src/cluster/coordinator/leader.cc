@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "cluster/coordinator/election.h"
+#include "job/commit.h"
 #include "job/ledger.h"
 #include "plan/build.h"
 #include "plan/folders.h"
@@ -27,7 +28,7 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
               .on_ended = std::bind_front(&Leader::OnEnded, this),
               .note = note_,
               .inputs_are_gone = std::bind_front(&SecondOpinions::NoWorkerFindsInputs, &opinions),
-              .marker_is_gone = std::bind_front(&SecondOpinions::NoWorkerFindsMarker, &opinions)}),
+              .is_witness = std::bind_front(&SecondOpinions::IsWitnessOf, &opinions)}),
       clients_(runtime, queue_, roster, opinions, epoch > 1,
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
@@ -217,20 +218,18 @@ void Leader::Halt() {
   while (!stints_.empty()) Release(stints_.begin()->second.job(), kQueued);
 }
 
+// The latest, since one whose ending is unknown may stay for good.
 const Plan* Leader::StuckJob() const {
-  for (const auto& [job_id, job] : queue_.jobs()) {
-    if (job.stuck_since) return job.plan.get();
-  }
-  return nullptr;
+  const auto jobs = queue_.jobs() | std::views::values;
+  const auto latest = std::ranges::max_element(jobs, {}, &QueuedJob::stuck_since);
+  return latest != jobs.end() && (*latest).stuck_since ? (*latest).plan.get() : nullptr;
 }
 
 void Leader::Cancel(QueuedJob& job) {
-  job.is_cancelled = true;
-  Outcome proposal;
-  *proposal.mutable_status() = StatusOf(job);
-  proposal.mutable_status()->set_state(JobStatus::CANCELLED);
-  proposal.mutable_status()->clear_store_fault();
-  End(job, std::move(proposal));
+  if (job.cancelled_at) return;
+  job.cancelled_at = runtime_.Now();
+  job.is_unknown = false;
+  End(job, Cancelled(StatusOf(job)));
 }
 
 void Leader::End(QueuedJob& job, Outcome proposal) {
@@ -267,7 +266,6 @@ void Leader::OnLost(const Address& worker, uint64_t incarnation) {
 void Leader::OnHeartbeat(const Address& worker) {
   if (SchedulerFor(worker) != nullptr)
     return WithSchedulerFor(worker, [&](Scheduler& scheduler) { scheduler.OnHeartbeat(worker); });
-  queue_.Inherit(roster_.members().at(worker).latest);
   SendOrders(worker);
 }
 
@@ -339,6 +337,7 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
     if (status.activity().empty()) status.set_activity("planning");
   }
   if (!job.store_fault.empty()) SetWaitingForStore(status, job.store_fault);
+  if (job.is_unknown) status.set_ending_is_unknown(true);
   // Its client stays for a job in any other state.
   if (is_halted_ && !job.is_ending()) status.set_state(JobStatus::QUEUED);
   JudgeLateness(status, runtime_.WallMicros());

@@ -50,6 +50,7 @@ struct QueuedJob {
     stuck_since.reset();
     faulty_since.reset();
     is_held_up = false;
+    is_unknown = false;
   }
 
   std::shared_ptr<const Plan> plan;
@@ -61,10 +62,12 @@ struct QueuedJob {
   std::optional<Progress> finished;  // When it last left its crew. The store may lack some of that.
   std::vector<Future<>::Promise> watchers;  // Of its ending.
   bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
-  bool is_taken_over = false;  // From an earlier leader.
-  bool was_running = false;    // Under that one, and it has not left a crew since.
-  bool is_cancelled = false;   // A client has asked for that.
-  bool has_ending = false;     // This leader has stored it, and is about to tell it.
+  bool is_taken_over = false;          // From an earlier leader.
+  bool was_running = false;            // Under that one, and it has not left a crew since.
+  bool is_own = false;                 // This leader has accepted it.
+  std::optional<double> cancelled_at;  // By a client.
+  double watched_at = 0;
+  bool has_ending = false;  // This leader has stored it, and is about to tell it.
 
   // Its workers.
   uint32_t min_workers = 0;  // That it waits for, while its plan has no steps. A retry may lower it.
@@ -77,14 +80,13 @@ struct QueuedJob {
 
   // Its faults with the store.
   bool has_seen_output = false;
-  bool reads_base = false;  // To commit, the leader must see whether the base is empty.
   std::string store_fault;  // The latest.
   std::optional<double> faulty_since;
   std::optional<double>
       stuck_since;          // Set while the fault is a lasting one. Another coordinator may then take over.
   bool is_held_up = false;  // Its passing faults go on although the state folder answers.
   bool has_dead_table = false;  // It waits in the queue, and a try would only be held up as another job is.
-  double asked_workers_at = 0;  // Whether they see its output.
+  bool is_unknown = false;      // Nothing proves how it ends, and waiting has not helped.
 };
 
 }  // namespace nearjoin

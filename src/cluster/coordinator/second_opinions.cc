@@ -5,6 +5,7 @@
 
 #include "job/input_paths.h"
 #include "job/output.h"
+#include "job/turn.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
@@ -80,6 +81,9 @@ Detached SecondOpinions::CheckState() {
         std::tie(identity, state_is_confirmed_) = co_await scope_.Try(read, Scope::Lane::kLease);
         runtime_.store().Expect(identity);
         has_polled_ = is_doubted_ = false;
+        earlier_jobs_ = co_await scope_.Try(
+            [&store = runtime_.store(), jobs = state_url_ + "/jobs"] { return store.ListNames(jobs); },
+            Scope::Lane::kLease);
       }
     } catch (const Error& error) {
       state_fault_ = error;
@@ -169,20 +173,10 @@ Future<> SecondOpinions::RequireSharedInputs(JobSpec spec) {
                        "give every node the same inputs: are they mounted on each machine?");
 }
 
-Future<bool> SecondOpinions::NoWorkerFindsMarker(const Plan& plan) {
-  OpinionQuestion question;
-  question.set_url(JobMarkerUrl(plan));
-  return NoWorkerFinds(std::move(question), plan.fleet().workers());
-}
-
 Future<bool> SecondOpinions::NoWorkerFindsInputs(const Plan& plan) {
   OpinionQuestion question;
   *question.mutable_submit()->mutable_spec() = plan.spec();
-  return NoWorkerFinds(std::move(question), plan.fleet().workers());
-}
-
-Future<bool> SecondOpinions::NoWorkerFinds(OpinionQuestion question, uint32_t planned_workers) {
-  const size_t fewest = planned_workers / 3 + 1;
+  const size_t fewest = plan.fleet().workers() / 3 + 1;
   if (roster_.alive() < fewest) co_return false;
   const Tally tally = co_await Poll(question, std::nullopt, roster_.SilenceLimit());
   // A worker with a dead mount gives no answer, and counts as lost.
@@ -191,8 +185,7 @@ Future<bool> SecondOpinions::NoWorkerFinds(OpinionQuestion question, uint32_t pl
 }
 
 Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
-  return scope_.Succeeds(
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] { Discard(store, draft, pool); });
+  return scope_.Succeeds([&store = runtime_.store(), draft] { DeleteDraft(store, draft); });
 }
 
 Future<std::set<Address>> SecondOpinions::Standbys() {

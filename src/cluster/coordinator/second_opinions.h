@@ -6,6 +6,7 @@
 // Before the leader refuses a job, each standby drafts it too. One that succeeds takes over.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
@@ -46,6 +47,10 @@ class SecondOpinions {
   bool may_lead() const { return has_polled_ && !is_doubted_ && !state_fault_; }
   // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
   bool state_is_confirmed() const { return state_is_confirmed_; }
+  // As in job/ending_rules.h.
+  bool IsWitnessOf(const std::string& job_id) const {
+    return earlier_jobs_ && !std::ranges::binary_search(*earlier_jobs_, job_id);
+  }
   const std::optional<Error>& state_fault() const { return state_fault_; }
 
   // The draft is given up if `asker` has ended meanwhile, or if the workers are asked and most do not see it.
@@ -54,8 +59,8 @@ class SecondOpinions {
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker,
                                          std::optional<Address> leader = {});
   Future<bool> GiveUp(const Plan& draft);
-  // Whether all workers that answer say that it is not there, and they are too many to be the job's bad ones.
-  Future<bool> NoWorkerFindsMarker(const Plan& plan);
+  // Whether all workers that answer say that one is not there, and they are too many to be the job's bad
+  // ones.
   Future<bool> NoWorkerFindsInputs(const Plan& plan);
   // Whether one of them takes over.
   Future<bool> AskStandbys(Request::Submit submit, Life asker);
@@ -78,7 +83,6 @@ class SecondOpinions {
   // The voters are the living workers, unless `standbys` are given.
   Future<Tally> Poll(OpinionQuestion question, std::optional<std::string> own_finding, double seconds,
                      std::set<Address> standbys = {});
-  Future<bool> NoWorkerFinds(OpinionQuestion question, uint32_t planned_workers);
   // Throws UnsharedFolder if most workers find an input that this coordinator does not.
   Future<> RequireSharedInputs(JobSpec spec);
   Future<std::set<Address>> Standbys();
@@ -93,6 +97,8 @@ class SecondOpinions {
   bool is_doubted_ = false;
   bool state_is_confirmed_ = true;
   std::optional<Error> state_fault_;
+  std::optional<std::vector<std::string>>
+      earlier_jobs_;  // That the folder had when this process first read it.
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;

@@ -38,14 +38,11 @@ Detached Stint::Start(bool is_just_opened) {
   }
   job_.has_seen_output |= saved.sees_output;
   if (saved.outcome) co_return context_.end(job_, *saved.outcome);
-  if (!saved.sees_output && job_.stuck_since &&
-      runtime.Now() - std::max(*job_.stuck_since, job_.asked_workers_at) > kReliefSeconds) {
-    job_.asked_workers_at = runtime.Now();
-    // It is not just a mount that this coordinator and some bad workers lack.
-    if (co_await context_.opinions.NoWorkerFindsMarker(*job_.plan).Within(scope_.life()))
-      co_return void(MarkAgainOrFail());
+  if (saved.awaits_log) co_return AwaitOutput(ShortLogError(*job_.plan));
+  if (!saved.sees_output) {
+    const Error unseen = UnseenOutputError(*job_.plan);
+    co_return context_.queue.IsLastTry(job_) ? OnStartFault(unseen) : AwaitOutput(unseen);
   }
-  if (!saved.sees_output) co_return OnStartFault(UnseenOutputError(*job_.plan));
   if (job_.plan->steps().empty()) co_return AwaitOtherWorkers(saved.misfit);
   try {
     job_.plan = std::make_shared<const Plan>(UpgradePlan(*job_.plan));
@@ -68,18 +65,11 @@ Detached Stint::Start(bool is_just_opened) {
   scheduler_->Tick();
 }
 
-Detached Stint::MarkAgainOrFail() {
-  GuardedRuntime& runtime = context_.runtime;
-  try {
-    co_await scope_.Try(WithValue([&store = runtime.store(), &pool = runtime.store_pool(), plan = job_.plan] {
-      MarkOnLateShare(store, *plan, pool);
-    }));
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kUnavailable)
-      co_return context_.end(job_, Failed(job_.figures, ToFailure(error)));
-    job_.ForgetFaults();
-  }
-  Start();
+// The output may be in the middle of a restore, or only this leader may lack it. So the job does not fail.
+void Stint::AwaitOutput(const Error& fault) {
+  context_.queue.NoteFault(job_, fault);
+  job_.is_unknown = context_.queue.HasLongBeenStuck(job_);
+  context_.rest(job_);
 }
 
 void Stint::OnStartFault(const Error& fault) {

@@ -41,7 +41,7 @@ class Stint {
   bool may_be_held_up() const { return stall_.seconds > kReliefSeconds; }
 
  private:
-  Detached MarkAgainOrFail();
+  void AwaitOutput(const Error& fault);
   void OnStartFault(const Error& fault);
   void AwaitOtherWorkers(const std::optional<Error>& misfit);
   void OnProposal();

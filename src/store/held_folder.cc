@@ -1,0 +1,45 @@
+#include "store/held_folder.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "store/file_store.h"
+
+namespace nearjoin {
+
+HeldFolder::HeldFolder(const ServedRoots& served, std::string folder, const std::string& path)
+    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(path, O_PATH | O_DIRECTORY) {
+  if (!opened_.is_open() && !posix::IsMissing(error_)) posix::Fail("open", folder_, error_);
+}
+
+bool HeldFolder::IsDeleted() const {
+  struct stat status{};
+  return fstat(opened_.fd(), &status) == 0 && status.st_nlink == 0;
+}
+
+void HeldFolder::Naming(const std::function<void()>& call) const {
+  try {
+    call();
+  } catch (const Error& error) {
+    throw Error(error.kind(), absl::StrReplaceAll(error.what(), {{handle_, folder_}}), error.hint());
+  }
+}
+
+ObjectInfo HeldFolder::In(ObjectInfo object) const {
+  object.url = PathOf(object.url);
+  return object;
+}
+
+std::vector<Excerpts> HeldFolder::In(std::vector<Excerpts> all) const {
+  for (Excerpts& some : all) some.object = In(some.object);
+  return all;
+}
+
+void HeldFolder::Out(std::optional<ObjectInfo>& object) const {
+  if (object) Out(*object);
+}
+
+void HeldFolder::Out(std::vector<ObjectInfo>& objects) const {
+  for (ObjectInfo& object : objects) Out(object);
+}
+
+}  // namespace nearjoin
