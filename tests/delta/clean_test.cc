@@ -1,6 +1,5 @@
 #include "delta/clean.h"
 
-#include "delta/attempts.h"
 #include "delta/deletion_vector.h"
 #include "delta/tables.h"
 #include "support/errors.h"
@@ -128,7 +127,7 @@ TEST(Clean, KeepsWhatAnUnfinishedJobWroteOrMayKeep) {
   EXPECT_THAT(Clean(store, {.dry_run = true}).unfinished_jobs, ElementsAre("unfinished"));
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/b/0.pq", "data/c/7-lost.pq"));
   EXPECT_THAT(
-      CleanAt(store, {.now_ms = 1000, .has_ended = [](auto&&...) { return -1; }}),
+      CleanAt(store, {.now_ms = 1000, .judge = AllMayGo}),
       ElementsAre("_data/unfinished/_put_if_absent.probe", "data/pinned/0.pq", "data/unfinished/0.pq"));
 }
 
@@ -152,7 +151,7 @@ TEST(Clean, KeepsWhatNoJobWrote) {
   store.now_ms = 1000;
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/a/0.pq"));
   Pool pool;
-  DeleteLeftovers(store, kTable, "b", 0, pool);
+  DeleteLeftovers(store, kTable, "b", 0, AllMayGo, pool);
   EXPECT_THAT(store.ListNames(kTable + "/data/a"), ElementsAre("0.pq.sha256", "saved"));
   EXPECT_THAT(store.ListNames(kTable + "/data/b"), ElementsAre("0.pq", "copy-of-0.pq"));
 }
@@ -164,18 +163,13 @@ TEST(Clean, KeepsTheVersionsThatAJobReads) {
               ElementsAre("data/a/0.pq"));
 }
 
-TEST(Clean, AJobThatHasEndedKeepsItsFilesWhileItsEntryMayLand) {
+TEST(Clean, KnowsTheNotesOfEarlierReleases) {
   MemoryStore store;
   PublishAt(store, 100, "a");
-  store.Put(ProbeOf("late"), "");
-  Job(store, "late", 1, 1);
-  store.Put(NoteOfAttempt(kTable, "late", 1), "");
-  const CleanOptions options{.now_ms = 1000, .has_ended = [](auto&&...) { return -1; }};
-  Pool pool;
-  DeleteLeftovers(store, kTable, "late", 0, pool);
-  EXPECT_THAT(CleanAt(store, options), IsEmpty());
-  PublishAt(store, 200, "b");
-  EXPECT_THAT(CleanAt(store, options), testing::Contains("data/late/0.pq"));
+  for (const char* name : {"_withdrawn", "_writes_version_1", "_writes_version_1-17"})
+    store.Put(std::format("{}/{}/{}", kTable, CompanionFolder("old"), name), "");
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), IsEmpty());
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000, .judge = AllMayGo}), testing::SizeIs(3));
 }
 
 TEST(Clean, TheEndOfAJobSparesEveryVersionThatHasItsFiles) {
@@ -185,7 +179,7 @@ TEST(Clean, TheEndOfAJobSparesEveryVersionThatHasItsFiles) {
   for (const std::string id : {"a", "b", "c"}) {
     store.Put(ProbeOf(id), "");
     store.Put(std::format("{}/data/{}/7-lost.pq", kTable, id), "");
-    DeleteLeftovers(store, kTable, id, /*pinned_version=*/9, pool);
+    DeleteLeftovers(store, kTable, id, /*pinned_version=*/9, AllMayGo, pool);
     EXPECT_THAT(store.ListNames(std::format("{}/data/{}", kTable, id)), ElementsAre("0.pq"));
   }
   EXPECT_THAT(store.List(kTable + "/_data"), IsEmpty());
@@ -199,7 +193,7 @@ TEST(Clean, ADeletionOfLeftoversThatIsCutShortCanBeTakenUp) {
       PublishAt(store, 100, "a");
       store.Put(ProbeOf("cancelled"), "");
       Job(store, "cancelled", 1, 3);
-      const auto withdraw = [&] { DeleteLeftovers(store, kTable, "cancelled", 0, pool); };
+      const auto withdraw = [&] { DeleteLeftovers(store, kTable, "cancelled", 0, AllMayGo, pool); };
       struct Killed {};
       store.Interrupt(calls, [] { throw Killed(); });
       try {
@@ -208,8 +202,7 @@ TEST(Clean, ADeletionOfLeftoversThatIsCutShortCanBeTakenUp) {
       } catch (const Killed&) {
         if (!by_clean) withdraw();
       }
-      if (by_clean)
-        Clean(store, {.retention_ms = 9000, .now_ms = 1000, .has_ended = [](auto&&...) { return -1; }});
+      if (by_clean) Clean(store, {.retention_ms = 9000, .now_ms = 1000, .judge = AllMayGo});
       EXPECT_THAT(store.ListNames(kTable + "/data"), ElementsAre("a")) << calls;
       EXPECT_THAT(store.List(kTable + "/_data/cancelled"), IsEmpty()) << calls;
     }

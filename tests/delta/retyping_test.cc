@@ -100,11 +100,11 @@ class Retypings : public testing::Test {
 
 TEST_F(Retypings, AJobThatLosesEachRaceConvertsItsFilesOnce) {
   Publication job = Night("a", arrow::int32());
-  job.around_entry = [&](int64_t version, const std::function<void()>& write) {
-    if (version < 3) Publish(store, kTable, Night("b" + std::to_string(version), arrow::int64()));
-    write();
+  int rivals = 0;
+  const auto race = [&] {
+    if (rivals < 3) Publish(store, kTable, Night("b" + std::to_string(rivals++), arrow::int64()));
   };
-  EXPECT_EQ(Publish(store, kTable, job), 3);
+  EXPECT_EQ(Publish(store, kTable, job, race), 3);
   EXPECT_EQ(conversions, 2);
   std::vector<std::string> paths = Paths(store);
   std::erase_if(paths, [](const std::string& path) { return !path.starts_with("data/a/"); });

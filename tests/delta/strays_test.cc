@@ -1,6 +1,5 @@
 #include "delta/strays.h"
 
-#include "delta/attempts.h"
 #include "delta/clean.h"
 #include "delta/replay.h"
 #include "delta/tables.h"
@@ -123,7 +122,6 @@ TEST_F(Strays, SuchAJobThatIsSupersededLeavesASoundTable) {
   const Publication paused = Night("a");
   store.puts_before_hook = 0;
   store.hook = [&] {
-    store.Put(NoteOfAttempt(kTable, "a", 0), "");
     Publication rerun = Night("rerun");
     rerun.partition_value = "a";
     ++rerun.submitted_us;
@@ -134,7 +132,7 @@ TEST_F(Strays, SuchAJobThatIsSupersededLeavesASoundTable) {
   };
   EXPECT_EQ(Publish(store, kTable, paused), std::nullopt);
   Pool pool;
-  DeleteLeftovers(store, kTable, "a", paused.pinned_version, pool);
+  DeleteLeftovers(store, kTable, "a", paused.pinned_version, AllMayGo, pool);
   EXPECT_EQ(Paths(store).size(), 12);
   EXPECT_EQ(Publish(store, kTable, Night("b")), 12);
 }
@@ -159,18 +157,19 @@ TEST_F(Strays, NoCommitIsLostInARace) {
   }
 }
 
-TEST_F(Strays, OneThatTakesAJobsVersionClosesItsAttempt) {
-  store.Put(NoteOfAttempt(kTable, "b", 1), "");
-  EXPECT_TRUE(HasOpenAttempt(store, kTable, "b"));
+TEST_F(Strays, AVoidEntryGoesPastOneThatTakesItsVersion) {
+  const Publication job = Night("b");
   Land(1);
-  EXPECT_FALSE(HasOpenAttempt(store, kTable, "b"));
+  for (Publisher publisher(store, kTable, job); !publisher.Read().is_voided;) publisher.Void(0);
+  EXPECT_EQ(ReadTable(store, kTable).value().version, 2);
+  EXPECT_THAT(Paths(store), ElementsAre("data/a/0.pq"));
 }
 
 TEST_F(Strays, AJobThatIsGivenUpLeavesNoDoubt) {
   Land(2);
   Night("b");
   Pool pool;
-  DeleteLeftovers(store, kTable, "b", 0, pool);
+  DeleteLeftovers(store, kTable, "b", 0, AllMayGo, pool);
   EXPECT_EQ(Publish(store, kTable, Night("c")), 3);
 }
 

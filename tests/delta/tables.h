@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "delta/clean.h"
 #include "delta/log.h"
 #include "delta/publish.h"
 
@@ -26,6 +27,25 @@ inline Publication Job(Store& store, const std::string& id, int64_t submitted_us
     store.Put(kTable + "/" + job.files.back().path, "rows");
   }
   return job;
+}
+
+// Publishes a job whose verdict is to commit, and returns its version. Empty if it is superseded.
+inline std::optional<int64_t> Publish(
+    Store& store, const std::string& url, const Publication& job,
+    const std::function<void()>& before_each_write = [] {}) {
+  for (Publisher publisher(store, url, job);;) {
+    const Standing standing = publisher.Read();
+    if (standing.version || standing.is_superseded) return standing.version;
+    if (!publisher.Stage(job)) continue;
+    before_each_write();
+    if (const auto version = publisher.Publish()) return version;
+  }
+}
+
+// For jobs that have ended, whether in the log or not.
+inline Fate AllMayGo(const std::string& /*job_id*/, std::span<const ObjectInfo> /*files*/,
+                     const State& /*log*/) {
+  return {.parts_go = true, .marker_goes = true};
 }
 
 // The files of a version, relative to the table.

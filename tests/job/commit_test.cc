@@ -3,8 +3,10 @@
 
 #include "job/admission.h"
 #include "job/clean.h"
+#include "job/ending.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "support/errors.h"
 #include "support/tables.h"
 #include "table/reading/table_file.h"
 
@@ -37,8 +39,12 @@ class CommitTest : public testing::Test {
     Outcome proposal;
     *proposal.mutable_status() = StatusOf(plan);
     proposal.mutable_status()->set_state(JobStatus::COMMITTED);
-    return Commit(store, plan, proposal, {.is_last_try = is_last_try}, pool);
+    using enum CommitOptions::Faults;
+    return Commit(store, plan, proposal, {.is_witness = true, .counts = is_last_try ? kLasting : kNone},
+                  pool);
   }
+
+  void RunToEnd(const Plan& plan) { DeleteLeftovers(store, plan, pool, ledger.End(TryCommit(plan))); }
 
   MemoryStore store;
   Pool pool;
@@ -49,7 +55,7 @@ TEST_F(CommitTest, ALeaderThatDoesNotSeeTheOutputDecidesNothingUntilItsLastTry) 
   for (const std::string name : {"table", "file.parquet", "t.nearjoin-iceberg"}) {
     const Plan plan = Submit(name, "/share/" + name);
     store.DeleteFolder("/share");
-    EXPECT_THAT(TryCommit(plan).store_fault(), testing::HasSubstr("cannot see /share/"));
+    EXPECT_THAT(TryCommit(plan).failure().message(), testing::HasSubstr("cannot see /share/"));
     EXPECT_FALSE(ledger.ReadOutcome(name));
     EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::FAILED);
     EXPECT_EQ(ledger.ReadOutcome(name)->status().state(), JobStatus::FAILED);
@@ -74,9 +80,32 @@ TEST_F(CommitTest, ALateLeaderDoesNotReplaceANewerFile) {
 
 TEST_F(CommitTest, ASlowClockDoesNotKeepALaterJobFromReplacingAFile) {
   const Plan first = Submit("first", "/out.parquet", 500);
-  ledger.End(TryCommit(first));
-  DeleteLeftovers(store, first, pool);
+  RunToEnd(first);
   EXPECT_EQ(TryCommit(Submit("second", "/out.parquet", 100)).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(CommitTest, AFileRemembersTheIdsOfJobsWithoutACluster) {
+  const auto submit = [&](const std::string& job_id, uint32_t k) {
+    Submission submission = SubmissionOf(job_id, "/out.parquet", 1);
+    submission.state_url = LocalStateUrl(submission.spec);
+    submission.spec.set_k(k);
+    submission.spec.set_allow_empty(true);
+    return Admit(store, submission, pool).value();
+  };
+  std::vector<std::string> runs;
+  for (const char* job_id : {"monday", "tuesday"}) {
+    const Plan plan = submit(job_id, 1).plan;
+    DeleteLeftovers(store, plan, pool, TryCommit(plan));
+    runs.push_back(plan.run_id());
+  }
+  for (const std::string& run : runs) {
+    const JobStatus ending = submit(JobOfRunId(run), 1).ending.value();
+    EXPECT_EQ(ending.state(), JobStatus::COMMITTED);
+    EXPECT_EQ(ending.run_id(), run);
+    EXPECT_THAT([&] { submit(JobOfRunId(run), 2); }, Fails(ErrorKind::kUsage, "used before"));
+  }
+  EXPECT_THAT(store.List("/.out.parquet.nearjoin"), testing::IsEmpty());
+  EXPECT_TRUE(submit("wednesday", 1).is_new);
 }
 
 constexpr const char* kIceberg = "/t.nearjoin-iceberg";
@@ -84,28 +113,27 @@ constexpr const char* kIceberg = "/t.nearjoin-iceberg";
 TEST_F(CommitTest, AJobFollowsEveryOfferWhateverItsClockAndIsSupersededByNone) {
   const Plan first = Submit("first", kIceberg, 400);
   const Plan second = Submit("second", kIceberg, 500);
-  ledger.End(TryCommit(second));
-  DeleteLeftovers(store, second, pool);
+  RunToEnd(second);
   EXPECT_GT(Submit("third", kIceberg, 100).submitted_us(), second.submitted_us());
   EXPECT_EQ(TryCommit(first).state(), JobStatus::COMMITTED);
 }
 
 TEST_F(CommitTest, AWithdrawnJobMakesNoOffer) {
   const Plan plan = Submit("job", kIceberg);
-  OpenOutput(store, plan, pool)->Withdraw(0, MountWatch());
-  EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::FAILED);
+  OpenOutput(store, plan, pool)->WriteVerdict(Cancelled(StatusOf(plan)));
+  EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::CANCELLED);
+  EXPECT_FALSE(OpenOutput(store, plan, pool)->FindPublished());
 }
 
 TEST_F(CommitTest, OfferedPartsOutliveTheirOfferEvenIfALateWriteBringsTheProbeBack) {
   const Plan plan = Submit("job", kIceberg);
-  ledger.End(TryCommit(plan));
-  DeleteLeftovers(store, plan, pool);
+  RunToEnd(plan);
   const std::string part = PartRoot(plan) + "/" + PartFolder(plan) + "/0.pq";
   store.Put(part, "rows");
   store.DeleteFolder(OffersFolder(plan));
 
   store.Put(JobMarkerUrl(plan), "/state");
-  DeleteLeftovers(store, plan, pool);
+  DeleteLeftovers(store, plan, pool, ledger.ReadEnding(plan).value());
   store.Put(JobMarkerUrl(plan), "/state");
   Clean(store, {.out = kIceberg, .state_url = "/state", .dry_run = false}, pool);
   EXPECT_FALSE(store.Stat(JobMarkerUrl(plan)));

@@ -2,6 +2,7 @@
 #include "job/admission.h"
 #include "job/clean.h"
 #include "job/commit.h"
+#include "job/ending.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "store/url.h"
@@ -29,6 +30,13 @@ class LeavingShare : public Store {
   void Delete(const std::string& url) override { At(url).Delete(url); }
   void DeleteFolder(const std::string& folder) override { At(folder).DeleteFolder(folder); }
 
+  std::shared_ptr<Store> Hold(const std::string& folder) override {
+    const auto view = std::make_shared<LeavingShare>();
+    view->outer_ = this;
+    view->held_ = &At(folder);
+    return view;
+  }
+
   void CopyFrom(Store& other) {
     for (const char* folder : {"/share", "/state"}) {
       for (const ObjectInfo& file : other.List(folder)) shared.Put(file.url, *other.Get(file.url));
@@ -41,10 +49,16 @@ class LeavingShare : public Store {
 
  private:
   Store& At(const std::string& url) {
+    if (outer_ != nullptr) {
+      Store& by_path = outer_->At(url);
+      return IsWithin(url, "/share") ? *held_ : by_path;
+    }
     return IsWithin(url, "/share") && calls_before-- <= 0 && calls_away-- > 0 ? own_disk_ : shared;
   }
 
   MemoryStore own_disk_;
+  LeavingShare* outer_ = nullptr;  // Of a view that holds a folder.
+  Store* held_ = nullptr;
 };
 
 struct Form {
@@ -96,17 +110,18 @@ class LeavingShareTest : public testing::TestWithParam<Form> {
     store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
     for (int number = 0; number < GetParam().earlier_jobs; ++number) {
       const auto [plan, proposal] = Finished(store, number);
-      Ledger(store, "/state").End(Commit(store, plan, proposal, {}, pool));
-      DeleteLeftovers(store, plan, pool);
+      DeleteLeftovers(store, plan, pool,
+                      Ledger(store, "/state").End(Commit(store, plan, proposal, {}, pool)));
     }
     return Finished(store, GetParam().earlier_jobs);
   }
 
   // As a leader does: it waits out a fault at first, and then tries to end the job.
   JobStatus::State EndingOf(Store& store, const Plan& plan, const Outcome& proposal) {
-    for (const bool is_last_try : {false, false, true, true}) {
+    using enum CommitOptions::Faults;
+    for (const auto counts : {kNone, kNone, kLasting, kLasting}) {
       try {
-        const JobStatus status = Commit(store, plan, proposal, {.is_last_try = is_last_try}, pool);
+        const JobStatus status = Commit(store, plan, proposal, {.is_witness = true, .counts = counts}, pool);
         if (status.state() != JobStatus::RUNNING) return status.state();
       } catch (const Error& error) {
         EXPECT_EQ(error.kind(), ErrorKind::kUnavailable) << error.what();
@@ -143,7 +158,7 @@ TEST_P(LeavingShareTest, AJobIsCalledCommittedExactlyIfTheShareHasIt) {
 TEST_P(LeavingShareTest, NoCleanUpDeletesAPublishedPart) {
   MemoryStore before;
   const auto [plan, proposal] = FinishedAfterEarlierJobs(before);
-  Ledger(before, "/state").End(Commit(before, plan, proposal, {}, pool));
+  const JobStatus ending = Ledger(before, "/state").End(Commit(before, plan, proposal, {}, pool));
   for (const bool is_command : {false, true}) {
     if (is_command && plan.spec().has_iceberg()) continue;  // An offer expires.
     for (const int away : {1, 2, 3, 4, 6}) {
@@ -163,7 +178,7 @@ TEST_P(LeavingShareTest, NoCleanUpDeletesAPublishedPart) {
                    .dry_run = false},
                   pool);
           } else {
-            DeleteLeftovers(store, plan, pool);
+            DeleteLeftovers(store, plan, pool, ending);
           }
         } catch (const Error& error) {
           EXPECT_LT(store.calls_away, away) << error.what();

@@ -55,7 +55,7 @@ class LifecycleTest : public testing::Test {
 
   void RunToEnd(const Plan& plan) {
     ledger.End(Decide(plan, JobStatus::COMMITTED));
-    DeleteLeftovers(store, plan, pool);
+    DeleteLeftovers(store, plan, pool, ledger.ReadEnding(plan).value());
   }
 
   RacedStore store;
@@ -97,13 +97,13 @@ TEST_F(LifecycleTest, AReusedIdIgnoresTheOutcomeAndEndingThatTheEarlierRunStores
   RunToEnd(first);
   const Plan second = Submit("job");
   ledger.End(Decide(first, JobStatus::COMMITTED));
-  DeleteLeftovers(store, first, pool);
+  DeleteLeftovers(store, first, pool, ledger.ReadEnding(first).value());
   EXPECT_FALSE(ledger.ReadOutcome("job"));
   EXPECT_FALSE(ledger.ReadEnding("job"));
   EXPECT_TRUE(SeesOutput(store, second));
   EXPECT_EQ(ledger.End(Decide(second, JobStatus::FAILED)).state(), JobStatus::FAILED);
   EXPECT_EQ(Decide(second, JobStatus::CANCELLED).state(), JobStatus::FAILED);
-  DeleteLeftovers(store, second, pool);
+  DeleteLeftovers(store, second, pool, ledger.ReadEnding(second).value());
   EXPECT_THAT(store.List(state_url), IsEmpty());
 }
 

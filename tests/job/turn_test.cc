@@ -3,6 +3,7 @@
 
 #include "job/admission.h"
 #include "job/commit.h"
+#include "job/ending.h"
 #include "job/ledger.h"
 #include "plan/folders.h"
 #include "support/tables.h"

@@ -165,24 +165,68 @@ TEST_F(Files, ServedRootsHoldAgainstLinksAndDots) {
   EXPECT_EQ(store->Get(root + "/served-not/secret"), "secret");
 }
 
-TEST_F(Files, AnUploadDoesNotFinishInAFolderThatHasLostItsName) {
-  const auto guarded = OpenStore({root});
-  const auto upload = guarded->StartUpload(root + "/share/file");
-  fs::rename(root + "/share", root + "/covered");
-  EXPECT_THAT([&] { upload->Finish(); }, Fails(ErrorKind::kUnavailable, "cannot write"));
-  EXPECT_FALSE(store->Stat(root + "/covered/file"));
+TEST_F(Files, AHeldFolderGetsEveryCallWhateverTakesItsPath) {
+  for (const auto& opened : {OpenStore(), OpenStore({root})}) {
+    store->Put(root + "/share/old", "rows");
+    const auto held = opened->Hold(root + "/share");
+    fs::rename(root + "/share", root + "/covered");
+    store->Put(root + "/share/other", "");
+
+    const auto upload = held->StartUpload(root + "/share/old");
+    upload->Append("new rows");
+    upload->Finish();
+    EXPECT_TRUE(held->PutIfAbsent(root + "/share/deep/record", "record"));
+    held->Delete(root + "/share/other");
+    EXPECT_THAT(held->List(root + "/share"), ElementsAre(At("/share/deep/record"), At("/share/old")));
+    std::string bytes(3, '\0');
+    held->Read(held->Stat(root + "/share/old").value(), 0, bytes);
+    EXPECT_EQ(bytes, "new");
+    EXPECT_THAT([&] { held->Put(root + "/share/old/below", ""); },
+                Fails(ErrorKind::kInput, root + "/share/old"));
+
+    EXPECT_THAT(held->List(root),
+                ElementsAre(At("/covered/deep/record"), At("/covered/old"), At("/share/other")));
+    for (const char* name : {"/share", "/covered"}) store->DeleteFolder(root + name);
+  }
 }
 
-TEST_F(Files, AnUploadInABareMountPointNeverHasTheNeighboursOfTheShare) {
-  const auto upload = store->StartUpload(root + "/share/file");
-  const auto look = [&] { upload->RequireNeighbour("side/marker"); };
+TEST_F(Files, AHoldOfAFolderThatIsMissingOrDeletedFindsNothingAndWritesNothing) {
+  const auto missing = store->Hold(root + "/share");
+  store->Put(root + "/share/file", "");
+  const auto deleted = store->Hold(root + "/share");
+  store->DeleteFolder(root + "/share");
+  store->Put(root + "/share/file", "");
+  for (const auto& held : {missing, deleted}) {
+    EXPECT_FALSE(held->Stat(root + "/share/file"));
+    EXPECT_THAT([&] { held->Put(root + "/share/deep/new", ""); },
+                Fails(ErrorKind::kUnavailable, root + "/share"));
+  }
+  EXPECT_THAT(store->List(root), ElementsAre(At("/share/file")));
+}
+
+TEST_F(Files, AHoldLeadsNoCallOutsideTheServedRoots) {
+  store->Put(root + "/secret/file", "secret");
+  store->Put(root + "/served/out/own", "");
+  fs::create_symlink(root + "/secret", root + "/served/out/escape");
+  const auto guarded = OpenStore({root + "/served"});
+  const auto held = guarded->Hold(root + "/served/out");
+  fs::rename(root + "/served/out", root + "/served/moved");
+  const auto outside = Fails(ErrorKind::kUsage, "outside the folders");
+  EXPECT_THAT([&] { held->Get(root + "/served/out/escape/file"); }, outside);
+  EXPECT_THAT([&] { held->Put(root + "/served/out/escape/file", ""); }, outside);
+}
+
+TEST_F(Files, AProcessHoldsTheFolderAboveItsOutputUntilThatIsDeleted) {
+  fs::create_directory(root + "/share");
+  const std::string out = root + "/share/new/out";
+  const auto holding = OpenStoreHolding({out});
   fs::rename(root + "/share", root + "/covered");
-  store->Put(root + "/share/side/marker", "");
-  EXPECT_THAT(look, Fails(ErrorKind::kUnavailable, "cannot write"));
-  EXPECT_THAT([&] { store->StartUpload(root + "/covered/file")->RequireNeighbour("side/marker"); },
-              Fails(ErrorKind::kUnavailable, "cannot write"));
-  EXPECT_NO_THROW(store->StartUpload(root + "/share/file")->RequireNeighbour("side/marker"));
-  EXPECT_NO_THROW(OpenStore({root})->StartUpload(root + "/share/file")->RequireNeighbour("side/marker"));
+  holding->Put(out + "/part", "");
+  holding->Hold(out)->Put(out + "/entry", "");
+  EXPECT_THAT(store->List(root), ElementsAre(At("/covered/new/out/entry"), At("/covered/new/out/part")));
+  store->DeleteFolder(root + "/covered");
+  holding->Put(out + "/ending", "");
+  EXPECT_THAT(store->List(root), ElementsAre(At("/share/new/out/ending")));
 }
 
 TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {

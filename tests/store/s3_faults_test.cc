@@ -215,6 +215,12 @@ TEST_F(S3Faults, ADenialIsLastingOnlyIfNoEarlierAttemptMayLand) {
   EXPECT_THAT([&] { finish_after({missing, missing, ProxyPage(502), denial}); }, passes);
 }
 
+TEST_F(S3Faults, APutOnceIsRepeatedOnlyIfItWasTurnedAway) {
+  script = {Refuse(503, "SlowDown"), ProxyPage(502), Answer("")};
+  EXPECT_THAT([&] { store->PutOnce(url, "marker"); }, Fails(ErrorKind::kUnavailable, "502"));
+  EXPECT_EQ(requests, 2);
+}
+
 TEST_F(S3Faults, ADenialAfterAKeptConnectionWasCutIsNotLasting) {
   KeepConnections();
   for (const Handler& refusal : {Refuse(403, "AccessDenied"), Refuse(405, "MethodNotAllowed")}) {
