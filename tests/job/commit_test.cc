@@ -136,7 +136,7 @@ TEST_F(CommitTest, OfferedPartsOutliveTheirOfferEvenIfALateWriteBringsTheProbeBa
   DeleteLeftovers(store, plan, pool, ledger.ReadEnding(plan).value());
   store.Put(JobMarkerUrl(plan), "/state");
   Clean(store, {.out = kIceberg, .state_url = "/state", .dry_run = false}, pool);
-  EXPECT_FALSE(store.Stat(JobMarkerUrl(plan)));
+  EXPECT_THAT(store.List(OffersFolder(plan)), testing::IsEmpty());  // A withdrawn one would doom the part.
   EXPECT_TRUE(store.Stat(part));
 }
 

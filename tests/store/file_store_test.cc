@@ -181,8 +181,8 @@ TEST_F(Files, AHeldFolderGetsEveryCallWhateverTakesItsPath) {
     std::string bytes(3, '\0');
     held->Read(held->Stat(root + "/share/old").value(), 0, bytes);
     EXPECT_EQ(bytes, "new");
-    EXPECT_THAT([&] { held->Put(root + "/share/old/below", ""); },
-                Fails(ErrorKind::kInput, root + "/share/old"));
+    EXPECT_THAT([&] { held->StartUpload(root + "/share/deep"); },
+                Fails(ErrorKind::kInput, root + "/share/deep"));
 
     EXPECT_THAT(held->List(root),
                 ElementsAre(At("/covered/deep/record"), At("/covered/old"), At("/share/other")));

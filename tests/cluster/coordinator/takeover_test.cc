@@ -1,7 +1,6 @@
 // A new leader gets the queue and the progress that the old one had, whatever the old one still writes.
 #include "cluster/coordinator/small_cluster.h"
 #include "job/commit.h"
-#include "job/origin.h"
 #include "planner/planner.h"
 #include "sim/edited_plan.h"
 
@@ -247,47 +246,59 @@ TEST_F(TakeoverTest, ProgressThatLandsLateIsDeletedByALeaderThatNeverRanTheJob) 
   EXPECT_FALSE(world.store.Stat(late));
 }
 
-TEST_F(TakeoverTest, ACancelNeedsNoOutputAfterARestart) {
-  world.Crash("second");
-  PrepareLong(job);
-  Detach(job);
-  RunUntil([&] { return CountParts(job) > 0; });
-  for (const Address& worker : workers) world.at(worker).defects.down = job.spec.out();
-  world.at("first").defects.down = job.spec.out();
-  world.Crash("first");
-  world.timeline.RunFor(30);
-  world.Start("first");
-  world.timeline.RunFor(5);
+TEST_F(TakeoverTest, ACancelNeedsNoOutputAfterATakeover) {
+  Queue(job);
+  world.at("second").defects.down = job.spec.out();
+  TakeOver();
   Cancel(job);
   world.timeline.RunFor(20);
   EXPECT_EQ(Watch(job).state(), JobStatus::CANCELLED);
 }
 
-// Whether the records were restored from a copy meanwhile.
-class CancelAfterRestartTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(CancelAfterRestartTest, WaitsForTheOutputOfAQueuedJobOnlyAfterARestore) {
+TEST_F(TakeoverTest, AfterARestartACancelStopsTheJobAndItsEndingAwaitsTheOutput) {
   world.Crash("second");
-  Queue(job);
-  world.Crash("first");
+  PrepareLong(job);
+  Detach(job);
+  RunUntil([&] { return CountParts(job) > 0; });
   world.at("first").defects.down = job.spec.out();
-  world.store.now_ms += 1000;
-  for (const ObjectInfo& file : world.store.List(kStateUrl)) {
-    if (GetParam()) world.store.Put(file.url, world.store.Get(file.url).value());
-  }
+  world.Crash("first");
   world.Start("first");
   world.timeline.RunFor(5);
-  Cancel(job);
+  EXPECT_FALSE(Cancel(job).ending_is_unknown());
   world.timeline.RunFor(20);
-  EXPECT_EQ(Watch(job).state() == JobStatus::CANCELLED, !GetParam());
+  EXPECT_THAT(ledger.QueuedJobs(), testing::SizeIs(1));
+  EXPECT_TRUE(Cancel(job).ending_is_unknown());
+  EXPECT_THAT(ledger.QueuedJobs(), testing::IsEmpty());
+  EXPECT_FALSE(ledger.ReadEnding(job.id));
+  EXPECT_LT(CountParts(job), kBlocks);
+
+  world.at("first").defects.down.clear();
+  Watch(job);
+  world.timeline.RunFor(20);
+  EXPECT_EQ(Watch(job).state(), JobStatus::CANCELLED);
+  EXPECT_EQ(CountParts(job), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Restored, CancelAfterRestartTest, testing::Bool());
+TEST_F(TakeoverTest, AJobWhoseLogIsShortStaysQueuedAndGoesOnByItself) {
+  Submit(later, "/out/job");
+  RunUntil([&] { return ledger.ReadEnding(later.id).has_value(); });
+  Queue(job);
+  const auto watchers = std::exchange(world.store.watchers, {});  // The auditor allows no restore.
+  const std::string first_entry = job.spec.out() + "/_delta_log/00000000000000000000.json";
+  const std::string bytes = world.store.Get(first_entry).value();
+  world.store.Delete(first_entry);
+  AddWorker("one more");
+  world.timeline.RunFor(60);
+  EXPECT_TRUE(Watch(job).ending_is_unknown());
+  EXPECT_FALSE(ledger.ReadOutcome(job.id));
+  world.store.Put(first_entry, bytes);
+  world.store.watchers = watchers;
+  EXPECT_TRUE(CommitsWithin(70));
+}
 
-TEST_F(TakeoverTest, KnownIssueACommittedJobIsCancelledAfterItsRecordsDiskIsRolledBack) {
+TEST_F(TakeoverTest, NoCancelEndsACommittedJobAfterItsRecordsDiskIsRolledBack) {
   world.Crash("second");
   Queue(job);
-  const Plan plan = ledger.ReadPlan(job.id).value();
   std::map<std::string, std::string> snapshot;
   for (const ObjectInfo& file : world.store.List(kStateUrl))
     snapshot[file.url] = world.store.Get(file.url).value();
@@ -300,13 +311,15 @@ TEST_F(TakeoverTest, KnownIssueACommittedJobIsCancelledAfterItsRecordsDiskIsRoll
   world.store.watchers.clear();  // The auditor allows no restore.
   world.store.DeleteFolder(kStateUrl);
   for (const auto& [url, bytes] : snapshot) world.store.Put(url, bytes);
-  NoteOrigin(world.store, plan);  // A snapshot keeps the stamps.
   world.at("first").defects.down = job.spec.out();
   world.Start("first");
   world.timeline.RunFor(5);
   Cancel(job);
+  world.timeline.RunFor(60);
+  EXPECT_TRUE(Watch(job).ending_is_unknown());
+  world.at("first").defects.down.clear();
   RunUntil([&] { return ledger.ReadEnding(job.id).has_value(); });
-  EXPECT_EQ(ledger.ReadEnding(job.id).value().state(), JobStatus::CANCELLED);
+  EXPECT_EQ(ledger.ReadEnding(job.id).value().state(), JobStatus::COMMITTED);
 }
 
 TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
