@@ -52,19 +52,63 @@ struct Pinned {
   Inputs inputs;
 };
 
+// Reads a draft's rivals in the very folder that gets its marker.
+class TurnTaker {
+ public:
+  TurnTaker(Store& store, const Plan& draft, const Submission& submission, Pool& store_pool)
+      : store_(store), draft_(draft), submission_(submission), pool_(store_pool) {
+    FaultOf([&] {
+      Hold();
+      is_held_ = IsS3(draft.spec().out()) || !held_->ListNames(JobMarkersFolder(draft)).empty() ||
+                 held_->Stat(draft.spec().out());
+    });
+    if (!is_held_) output_ = OpenOutput(store, draft, store_pool);
+  }
+
+  Output& output() const { return *output_; }
+
+  Rivals Look() const {
+    const Ledger ledger(store_, draft_.state_url());
+    return FindRivals(is_held_ ? *held_ : store_, draft_, *output_,
+                      ReadPlans(ledger, ledger.OlderQueuedJobs(), pool_), submission_.age_us, pool_);
+  }
+
+  // A new folder can be held only once it is made, and another may have come in its place.
+  void Mark(Plan& draft, Rivals rivals) {
+    if (!is_held_) {
+      PutProbe(store_, draft);
+      Hold();
+      is_held_ = true;
+      rivals = Look();
+    }
+    submission_.earlier_draft != nullptr ? KeepTurn(*held_, draft, *submission_.earlier_draft)
+                                         : TakeTurn(*held_, draft, *output_, rivals, submission_.age_us);
+  }
+
+ private:
+  void Hold() {
+    output_.reset();
+    held_ = HoldOutput(store_, draft_);
+    output_ = OpenOutput(*held_, draft_, pool_);
+  }
+
+  Store& store_;
+  const Plan& draft_;
+  const Submission& submission_;
+  Pool& pool_;
+  std::shared_ptr<Store> held_;
+  std::unique_ptr<Output> output_;
+  bool is_held_ = false;
+};
+
 // Fills in all that the plan takes from the store.
-Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Submission& submission, Store& store,
-                     Pool& store_pool) {
+Pinned PinEverything(Plan& plan, const TurnTaker& turn, bool may_defer, const Submission& submission,
+                     Store& store, Pool& store_pool) {
   Pinned pinned;
   const Output::Pinned& of_output = pinned.rivals.pinned;
   Plan opened = plan;
   const std::function<void()> steps[] = {
-      [&] {
-        const Ledger ledger(store, plan.state_url());
-        pinned.rivals =
-            FindRivals(store, plan, output, ReadPlans(ledger, ledger.OlderQueuedJobs(), store_pool),
-                       submission.age_us, store_pool);
-      },
+      [&] { pinned.rivals = turn.Look(); },
       [&] {
         pinned.inputs = ListInputs(store, submission.spec, store_pool);
         FindEarlierIndex(pinned.inputs, opened, store, store_pool);
@@ -79,8 +123,8 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Submissio
       steps[1]();
     } catch (const Error&) {
       // Another build may have replaced that version, and a clean-up taken its files.
-      if (output.Pin().version == of_output.version) throw;
-      return PinEverything(plan, output, may_defer, submission, store, store_pool);
+      if (turn.output().Pin().version == of_output.version) throw;
+      return PinEverything(plan, turn, may_defer, submission, store, store_pool);
     }
   } else {
     store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
@@ -279,7 +323,6 @@ std::optional<Admission> Admit(Store& store, const Submission& submission, Pool&
 std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool) {
   const Ledger ledger(store, submission.state_url);
   Plan plan = BlankPlan(submission);
-  const auto output = OpenOutput(store, plan, store_pool);
   const bool named = !submission.job_id.empty();
   FinishEndedJobs(store, plan, store_pool);
   if (named) {
@@ -291,7 +334,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
       return earlier;
     }
-    if (auto ending = output->FindEarlierRun())
+    if (auto ending = OpenOutput(store, plan, store_pool)->FindEarlierRun())
       return Admission{.plan = std::move(plan), .ending = std::move(ending)};
   }
   RequireOutsideState(plan);
@@ -302,10 +345,11 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 
   // In one process, the leader has the worker's cores.
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
-  const auto [rivals, inputs] = PinEverything(plan, *output, may_defer, submission, store, store_pool);
+  TurnTaker turn(store, plan, submission, store_pool);
+  const auto [rivals, inputs] = PinEverything(plan, turn, may_defer, submission, store, store_pool);
   const Output::Pinned& of_output = rivals.pinned;
   RequireOutsideInputs(store, plan, inputs, store_pool);
-  output->FitResult(plan);
+  turn.output().FitResult(plan);
   for (const Plan& earlier : interrupted) {
     if (!IsInterruptedTwin(store, earlier, plan)) continue;
     // It goes on unless another job has written the output since. With a shorter log, it waits for the rest.
@@ -328,14 +372,11 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
                      .experience = submission.experience,
                      .other_jobs = submission.other_jobs});
 
-  DiscardIfRefused(store, plan, [&] {
-    submission.earlier_draft != nullptr ? KeepTurn(store, plan, *submission.earlier_draft)
-                                        : TakeTurn(store, plan, *output, rivals, submission.age_us);
-  });
+  DiscardIfRefused(store, plan, [&] { turn.Mark(plan, rivals); });
   // A refresh keeps files of the pinned version, and from now on its marker makes a clean-up spare them.
   // Before the marker was written, another build could have replaced them, and a clean-up deleted them. So
   // start again if the version has changed.
-  if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
+  if (plan.has_index() && turn.output().Pin().version != plan.pinned_version()) {
     DeleteDraft(store, plan);
     Submission again = submission;
     again.earlier_draft = &plan;

@@ -1,7 +1,5 @@
 #include "job/ending.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <format>
 
 #include "job/commit.h"
@@ -131,7 +129,8 @@ class Try {
     const auto fault = FaultOf(follow_rules, /*gives_up=*/true);
     if (!fault) return *status;
     fault_ = fault;
-    if (read_.history == Past::kThisRun || (fault->kind() == ErrorKind::kUnavailable && !options_.has_waited)) return Unknown();
+    if (read_.history == Past::kThisRun || (fault->kind() == ErrorKind::kUnavailable && !options_.has_waited))
+      return Unknown();
     read_.history = Past::kNoAnswer;
     return Make(ending::NextMove(read_)).value();
   }
@@ -212,9 +211,8 @@ class Try {
   // False if the history must be read again.
   bool Stage(const Outcome& outcome) {
     if (TakeWholePlan()) return false;
-    const auto earlier = std::exchange(staged_, outcome);
-    if (!earlier || google::protobuf::util::MessageDifferencer::Equals(*earlier, outcome))
-      return output_->Stage(outcome, options_.now_us);
+    const std::string earlier = std::exchange(staged_, ToJson(outcome));
+    if (earlier.empty() || earlier == staged_) return output_->Stage(outcome, options_.now_us);
     output_.reset();
     return false;
   }
@@ -237,7 +235,8 @@ class Try {
     const auto version = output_->PublishedVersion();
     if (read_.verdict != Word::kCommit && (version || read_.outcome != Word::kCommit)) {
       if (auto published = output_->FindPublished()) return published;
-      throw Error(ErrorKind::kUnavailable, std::format("{} was replaced while it was read", plan_->spec().out()));
+      throw Error(ErrorKind::kUnavailable,
+                  std::format("{} was replaced while it was read", plan_->spec().out()));
     }
     JobStatus status = (read_.verdict == Word::kCommit ? verdict_.value() : outcome_).status();
     if (version) status.mutable_report()->set_version(*version);
@@ -283,7 +282,7 @@ class Try {
   // What lies behind that.
   Outcome outcome_;
   std::optional<Outcome> verdict_;
-  std::optional<Outcome> staged_;
+  std::string staged_;  // The outcome that the output was given.
   std::optional<Error> fault_;
 };
 

@@ -219,6 +219,7 @@ class FileOutput : public Output {
       if (error.kind() == ErrorKind::kInput && !is_repeat) return Assemble(outcome, /*is_repeat=*/true);
       throw;
     }
+    upload->Check();
     upload_ = std::move(upload);
     return true;
   }

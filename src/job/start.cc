@@ -5,24 +5,9 @@
 #include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/old_snapshots.h"
-#include "job/output.h"
 #include "plan/status.h"
 
 namespace nearjoin {
-namespace {
-
-// A job whose table was dropped has lost its marker, but the table that is there now may still settle its
-// fate.
-bool IsSuperseded(Store& store, const Plan& plan, Pool& store_pool) {
-  try {
-    return OpenOutput(store, plan, store_pool)->Pin().Supersedes(plan);
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return false;
-  }
-}
-
-}  // namespace
 
 JobStatus QueuedStatusOf(const Plan& plan) {
   JobStatus status = StatusOf(plan);
@@ -42,10 +27,6 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
               ledger.ReadProgress(*plan, store_pool)};
   const bool is_fresh = workers && saved.progress.receipts().empty();
-  if (!saved.sees_output && !saved.outcome && is_fresh && IsSuperseded(store, *plan, store_pool)) {
-    *saved.outcome.emplace().mutable_status() = StatusOf(*plan);
-    saved.outcome->mutable_status()->set_state(JobStatus::SUPERSEDED);
-  }
   if (!saved.sees_output || saved.outcome) return saved;
   saved.awaits_log = AwaitsLog(store, *plan);
   if (saved.awaits_log) return saved;

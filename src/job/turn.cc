@@ -83,7 +83,7 @@ std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::fun
   std::optional<int64_t> first_stamp;
   for (int reading = 1; reading <= kMostReadings; ++reading) {
     const int64_t age_before = age_us();
-    store.PutUnsynced(ProbeUrl(draft), ContentOfMarker(draft));
+    PutProbe(store, draft);
     const int64_t age_after = age_us();
     const int64_t stamp = StampOfProbe(store, draft);
     const bool is_coarse = stamp % kSecondUs == 0;
@@ -171,6 +171,8 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
   rivals.waited_us = age_us ? age_us() : 0;
   return rivals;
 }
+
+void PutProbe(Store& store, const Plan& draft) { store.PutUnsynced(ProbeUrl(draft), ContentOfMarker(draft)); }
 
 void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us) {
   const Interval own{draft.submitted_us(), draft.submitted_us()};

@@ -39,6 +39,9 @@ Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker);
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
                   const Age& age_us, Pool& store_pool);
 
+// Makes the draft's folders, with the file that shows the store's clock. That goes once there is a marker.
+void PutProbe(Store& store, const Plan& draft);
+
 // Sets the draft's `submitted_us`, which comes in as its command's beginning by this node's clock, and its
 // `turn_version`. Writes its marker, once the store has proved to honour put-if-absent. Without an age, this
 // node's clock is taken on trust.

@@ -293,9 +293,15 @@ class FileUpload final : public Upload {
     }
   }
 
-  void Finish() override {
+  void Check() override {
     Sync();
     ReadBack();
+    is_checked_ = true;
+  }
+
+  void Finish() override {
+    if (!is_checked_) Check();
+    std::ignore = deadline::HoldCaller();  // A write that was given up goes no further.
     // One that another upload has removed must not remove that one's in turn.
     if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later
@@ -393,6 +399,7 @@ class FileUpload final : public Upload {
   std::string temporary_;
   std::string replaced_version_;
   uint32_t appended_crc_ = 0;
+  bool is_checked_ = false;
   Descriptor file_;
 };
 

@@ -107,9 +107,8 @@ class RoutedUpload final : public Upload {
   void Append(std::string_view bytes) override {
     Call([bytes](Upload& upload) { upload.Append(bytes); });
   }
-  void Finish() override {
-    Call(&Upload::Finish, std::chrono::duration<double>(Clock::now() - began_).count());
-  }
+  void Check() override { Call(&Upload::Check, Seconds()); }
+  void Finish() override { Call(&Upload::Finish, Seconds()); }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -123,6 +122,8 @@ class RoutedUpload final : public Upload {
     std::unique_ptr<Upload> upload;
     std::mutex in_use;  // A call that was given up drops the upload itself, once it returns.
   };
+
+  double Seconds() const { return std::chrono::duration<double>(Clock::now() - began_).count(); }
 
   // After a call that was given up, nobody knows which bytes the upload has.
   void Call(std::function<void(Upload&)> step, double least_seconds = 0) {

@@ -46,6 +46,8 @@ class Upload {
  public:
   virtual ~Upload() = default;
   virtual void Append(std::string_view bytes) = 0;
+  // After the last bytes. Throws now what Finish would for their sake, and replaces nothing.
+  virtual void Check() {}
   virtual void Finish() = 0;
 };
 

@@ -98,6 +98,7 @@ class EndingTest : public testing::Test {
     proposal.mutable_status()->set_state(state);
     if (state == JobStatus::COMMITTED && !plan.spec().single_file()) {
       proposal.mutable_status()->mutable_report()->set_queries(1);
+      proposal.mutable_status()->mutable_report()->set_waiting_share(std::nan(""));  // It equals nothing.
       proposal.mutable_status()->mutable_report()->set_result_rows(1);
       Part& part = *proposal.add_parts();
       part.set_path(PartFolder(plan) + "/0.pq");
