@@ -44,6 +44,15 @@ void GuardedStore::CheckIdentity() {
               "mount that folder again; if it was emptied or replaced on purpose, restart the coordinator");
 }
 
+std::shared_ptr<Store> GuardedStore::Hold(const std::string& folder) {
+  const auto held = store_.Hold(folder);
+  const auto view = std::make_shared<GuardedStore>(*held, state_url_, role_);
+  view->held_ = held;
+  const std::lock_guard lock(mutex_);
+  view->identity_ = identity_;
+  return view;
+}
+
 // A bucket is no mount, so the election's check is enough for one.
 bool GuardedStore::IsGuarded() const {
   const std::lock_guard lock(mutex_);

@@ -61,8 +61,7 @@ class GuardedStore final : public Store {
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
   void DeleteEmptyFolders(const std::string& folder) override;
-  // The view has no guard, so it is not for the records.
-  std::shared_ptr<Store> Hold(const std::string& folder) override { return store_.Hold(folder); }
+  std::shared_ptr<Store> Hold(const std::string& folder) override;
   uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
   std::string UnansweredUrl() const override { return store_.UnansweredUrl(); }
 
@@ -74,6 +73,7 @@ class GuardedStore final : public Store {
   std::invoke_result_t<Function> GuardRead(const std::string& url, Function function);
 
   Store& store_;
+  std::shared_ptr<Store> held_;  // It owns that, if this is a view.
   const std::string state_url_;
   const Role role_;
   mutable std::mutex mutex_;

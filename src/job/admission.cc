@@ -57,29 +57,23 @@ class TurnTaker {
  public:
   TurnTaker(Store& store, const Plan& draft, const Submission& submission, Pool& store_pool)
       : store_(store), draft_(draft), submission_(submission), pool_(store_pool) {
-    FaultOf([&] {
-      Hold();
-      is_held_ = IsS3(draft.spec().out()) || !held_->ListNames(JobMarkersFolder(draft)).empty() ||
-                 held_->Stat(draft.spec().out());
-    });
-    if (!is_held_) output_ = OpenOutput(store, draft, store_pool);
+    Hold();
   }
 
   Output& output() const { return *output_; }
 
   Rivals Look() const {
     const Ledger ledger(store_, draft_.state_url());
-    return FindRivals(is_held_ ? *held_ : store_, draft_, *output_,
-                      ReadPlans(ledger, ledger.OlderQueuedJobs(), pool_), submission_.age_us, pool_);
+    return FindRivals(*held_, draft_, *output_, ReadPlans(ledger, ledger.OlderQueuedJobs(), pool_),
+                      submission_.age_us, pool_);
   }
 
-  // A new folder can be held only once it is made, and another may have come in its place.
   void Mark(Plan& draft, Rivals rivals) {
-    if (!is_held_) {
+    // A folder that is missing can be held only once it is made, and another may have come in its place.
+    if (const std::string& out = draft.spec().out(); !IsS3(out) && !HoldsAResult(draft)) {
       PutProbe(store_, draft);
       Hold();
-      is_held_ = true;
-      rivals = Look();
+      if (draft.spec().single_file() || held_->List(out).size() > 1) rivals = Look();
     }
     submission_.earlier_draft != nullptr ? KeepTurn(*held_, draft, *submission_.earlier_draft)
                                          : TakeTurn(*held_, draft, *output_, rivals, submission_.age_us);
@@ -98,7 +92,6 @@ class TurnTaker {
   Pool& pool_;
   std::shared_ptr<Store> held_;
   std::unique_ptr<Output> output_;
-  bool is_held_ = false;
 };
 
 // Fills in all that the plan takes from the store.

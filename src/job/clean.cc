@@ -383,11 +383,11 @@ delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const Ending
       cleaning.unfinished_jobs.push_back(run_id);
       continue;
     }
-    std::ranges::move(files, std::back_inserter(cleaning.deleted));
+    std::ranges::copy(files, std::back_inserter(cleaning.deleted));
     if (options.dry_run) continue;
-    store.Delete(std::format("{}/{}", companions, kJobMarkerName));
-    store.DeleteFolder(companions);
-    store.DeleteFolder(parts);
+    // Only what was listed goes, since a draft may be about to write its marker. That goes first.
+    std::ranges::stable_partition(files, delta::IsJobMarker);
+    for (const ObjectInfo& file : files) store.Delete(file.url);
     store.DeleteEmptyFolders(store.List(side_folder).empty() && IsWithin(folder, side_folder) ? side_folder
                                                                                               : folder);
   }

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "delta/layout.h"
+#include "job/commit.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
@@ -47,7 +48,7 @@ std::string ContentOfMarker(const Plan& draft) { return draft.state_url() + Turn
 void PutMarker(Store& store, const Plan& draft) {
   RequirePutIfAbsent(store, OwnFolder(draft), delta::kProbeName);
   store.PutOnce(JobMarkerUrl(draft), ContentOfMarker(draft));
-  store.Delete(ProbeUrl(draft));
+  FaultOf([&] { store.Delete(ProbeUrl(draft)); }, /*gives_up=*/true);  // It goes with the marker too.
 }
 
 // The verdicts of all past jobs lie beside the markers, and are not listed.

@@ -7,7 +7,7 @@
 namespace nearjoin {
 
 HeldFolder::HeldFolder(const ServedRoots& served, std::string folder, const std::string& path)
-    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(path, O_PATH | O_DIRECTORY) {
+    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(path, O_PATH) {
   if (!opened_.is_open() && !posix::IsMissing(error_)) posix::Fail("open", folder_, error_);
 }
 

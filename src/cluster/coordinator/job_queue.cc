@@ -346,7 +346,7 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         CommitOptions options = co_await OptionsFor(job, *proposal, scope).Within(scope.life());
         // Without a cluster, an earlier try's outcome may have gone with the output.
         if (alone_ && may_have_proposed_commit) options.is_witness = false;
-        may_have_proposed_commit = proposal->status().state() == JobStatus::COMMITTED;
+        may_have_proposed_commit |= proposal->status().state() == JobStatus::COMMITTED;
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };

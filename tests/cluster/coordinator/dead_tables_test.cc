@@ -100,15 +100,15 @@ TEST_P(UnreadableBacklogTest, HoldsUpASoundJobNoLongerThanOneJobWould) {
 
 INSTANTIATE_TEST_SUITE_P(OpensOnWorkers, UnreadableBacklogTest, testing::Bool());
 
-TEST_F(BacklogTest, AWorkerWithADeadMountDoesNotKeepAJobWaitingForADeletedOutput) {
+TEST_F(BacklogTest, AfterARestartTheEndingOfAJobWhoseOutputIsGoneIsUnknown) {
   Queue(job, "/out", "/in/rows");
   world.Crash("first");
   world.at("w3").defects.down = "/out";
   world.store.DeleteFolder("/out");
   for (const Address node : {"first", "w0"}) world.Start(node);
   world.timeline.RunFor(60);
-  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadEnding(job.id).value_or(JobStatus()).state(),
-            JobStatus::FAILED);
+  EXPECT_TRUE(Survey(Lease().address()).jobs().at(0).ending_is_unknown());
+  EXPECT_FALSE(Ledger(world.store, kStateUrl).ReadOutcome(job.id));
 }
 
 TEST_F(CoordinatorTest, AStuckJobDoesNotGiveWayToOneThatIsStuckBesideIt) {

@@ -250,6 +250,7 @@ TEST_F(TakeoverTest, ACancelNeedsNoOutputAfterATakeover) {
   Queue(job);
   world.at("second").defects.down = job.spec.out();
   TakeOver();
+  world.timeline.RunFor(5);
   Cancel(job);
   world.timeline.RunFor(20);
   EXPECT_EQ(Watch(job).state(), JobStatus::CANCELLED);
