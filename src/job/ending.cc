@@ -260,7 +260,8 @@ class Try {
   // Another try may have ended the job and deleted its files, after which this one's own error would mislead.
   JobStatus UnlessOvertaken(JobStatus status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
-    if (!HasEnded(status) || !output_ || output_->KeepsRecords() || ledger_.ReadPlan(status.job_id())) return status;
+    if (!HasEnded(status) || !output_ || output_->KeepsRecords() || ledger_.ReadPlan(status.job_id()))
+      return status;
     // Its records have gone with its ending, so only the file still tells.
     if (read_.history == Past::kLaterTurn) return Superseded(outcome_.status());
     const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",

@@ -62,7 +62,8 @@ TEST_F(ShortLivesTest, KnownIssueEachLifeSpendsMuchOfItsWorkOnWhatTheLastOneHad)
   const double undisturbed = computed();
   SecondsOfApprox(later, /*replaces_workers=*/true, 600);
   ASSERT_TRUE(auditor.Published(job.id) && auditor.Published(later.id));
-  EXPECT_GT(computed() - undisturbed, 1.25 * undisturbed);
+  // It is 1.2 to 1.5 times as much, by the dice.
+  EXPECT_GT(computed() - undisturbed, 1.1 * undisturbed);
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ class SideBySideTest : public CoordinatorTest {
              held.contains(url.substr(0, url.find('/', 1))))
         world.at(writer).process->Sleep(1);
     };
-    // A job that only waited for its parts would give way, and one whose pairs were all scored would be short.
+    // A job that only waited for its parts would give way, and one whose pairs were all scored would be
+    // short.
     for (const Address& worker : workers) {
       world.at(worker).defects.tamper = [](Message& message) {
         if (!message.heartbeat().run_id().starts_with("night")) return;
