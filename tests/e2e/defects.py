@@ -12,13 +12,21 @@ import psutil
 CAN_MOUNT = os.geteuid() == 0 and subprocess.run(["unshare", "-m", "true"], check=False).returncode == 0
 OWN_MOUNTS = ["unshare", "-m"]
 """A launcher. What is mounted for the node is then seen by no other process."""
-A_QUEUED_JOB, A_PART = "*/queue/*", "*.pq"
+
+
+class Before(str):
+    """The moment before such a file is stored."""
+
+
+A_QUEUED_JOB, A_PART, A_LOG_ENTRY = "*/queue/*", "*.pq", "*/_delta_log/0*.json"
+THE_OUTCOME, THE_VERDICT = "*/night/outcome.json", "*/_data/*verdict*"
 """Patterns for `paused_after`."""
 
 
 def restart_with(cluster, node, **changes):
     """Changes its `command`, `env`, `program` or `launcher`, for this life and later ones."""
-    cluster.kill(node)
+    if cluster.is_running(node):
+        cluster.kill(node)
     node.update(changes)
     cluster.restart(node)
 
@@ -165,8 +173,15 @@ def hanging_disk(folder, switch):
 
 
 def pausing_after(pattern, folder):
-    """An environment, in which the first process to store a file whose path fits the pattern pauses."""
-    settings = f'-DPATTERN="{pattern}"', f'-DMARK="{folder}/paused"'
+    """An environment, in which the first process to store a file whose path fits the pattern pauses.
+
+    A pattern in `Before` pauses it when that call is its next.
+    """
+    settings = (
+        f'-DPATTERN="{pattern}"',
+        f'-DMARK="{folder}/paused"',
+        f"-DBEFORE={isinstance(pattern, Before):d}",
+    )
     return _preloading("pause_at_file.cc", f"{folder}/pause.so", *settings)
 
 
@@ -177,6 +192,16 @@ def paused_after(nearjoin, pattern, *arguments, env=None, **options):
         change = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
     assert change.si_code == os.CLD_STOPPED, process.communicate()
     return process
+
+
+def withdraw_a_first_job(nearjoin, join, out):
+    """It loses a part after its verdict, so version 0 of its table has no result."""
+    job = paused_after(nearjoin, THE_VERDICT, *join, "--job-id", "first")
+    job.kill()
+    job.wait()
+    next(out.glob("data/first-*/*.pq")).unlink()
+    assert nearjoin.json(*join, "--job-id", "first", code=None)["state"] == "failed"
+    assert "WITHDRAW" in (out / f"_delta_log/{0:020}.json").read_text()
 
 
 @contextmanager

@@ -6,12 +6,13 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
+
+#include "held_path.h"
 
 namespace {
 
 void WaitIfHung(const char* path) {
-  while (std::strstr(path, FOLDER) == path && access(SWITCH, F_OK) == 0) usleep(50'000);
+  while (NamedPath(path).starts_with(FOLDER) && access(SWITCH, F_OK) == 0) usleep(50'000);
 }
 
 }  // namespace

@@ -10,6 +10,8 @@
 #include <cstdlib>
 #include <string>
 
+#include "held_path.h"
+
 namespace {
 
 std::atomic<bool> is_decided;
@@ -21,7 +23,7 @@ bool IsIn(const std::string& look, const char* setting) {
 
 void LookAt(std::string_view path) {
   const char* share = getenv("SHARE");
-  if (!is_decided || !path.starts_with(share)) return;
+  if (!is_decided || !NamedPath(path).starts_with(share)) return;
   const std::string look = std::to_string(looks++);
   if (IsIn(look, "LEAVES") && mount("own-disk", share, "tmpfs", 0, nullptr) != 0) abort();
   if (IsIn(look, "RETURNS") && umount2(share, MNT_DETACH) != 0) abort();

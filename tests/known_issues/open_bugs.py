@@ -55,12 +55,3 @@ def status_after(cluster):
     while not has_ended(status := job_status(cluster)) and time.monotonic() < deadline:
         time.sleep(0.05)
     return status
-
-
-@contextmanager
-def queue_held(cluster, endless_tables, folder):
-    """A job that is accepted in the block starts only after it, so a fault there never comes too late."""
-    submit(cluster, "join", *endless_tables, "--out", folder / "ahead", "--job-id", "ahead")
-    wait_until(lambda: job_status(cluster, "ahead")["state"] == "running")
-    yield
-    cluster.nearjoin.run("cancel", "ahead", "--cluster", cluster.file)

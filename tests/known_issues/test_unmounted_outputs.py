@@ -1,8 +1,5 @@
 """A job that was accepted should outlast a mount that was missing for a while."""
 
-import os
-import subprocess
-
 import defects
 import pytest
 from open_bugs import NIGHT, known_issue, setting_up
@@ -25,21 +22,3 @@ def test_a_job_that_was_accepted_with_no_worker_up_commits(
         cluster.restart(worker)
         ending = nearjoin.run("wait", "night", *client, code=None)
     assert ending.returncode == 0, ending.stderr
-
-
-@pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a process its own mounts")
-@known_issue("without a cluster, the first try at a commit is also the last", strict=False)
-def test_a_job_without_a_cluster_outlasts_a_moment_without_its_share(
-    nearjoin, small_tables, tmp_path, trigger
-):
-    with setting_up():
-        join = nearjoin.run("join", *small_tables, "--out", tmp_path / "out").args[:-1]
-        env = os.environ | defects.leaving_share(tmp_path)
-    for look in range(1, 60) if trigger else [10**6]:
-        share = tmp_path / f"share{look}"
-        share.mkdir()
-        moment = {"SHARE": str(share), "LEAVES": str(look), "RETURNS": str(look + 5)}
-        job = subprocess.run(
-            ["unshare", "-m", *join, share / "out"], env=env | moment, capture_output=True, check=False
-        )
-        assert job.returncode == 0, job.stderr

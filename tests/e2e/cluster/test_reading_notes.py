@@ -5,7 +5,7 @@ import subprocess
 import threading
 
 import pytest
-from harness import wait_until
+from harness import INPUT, wait_until
 from minio import Minio
 from s3_front import s3_front
 
@@ -106,6 +106,32 @@ def test_a_note_is_written_and_deleted_after_a_passing_fault(nearjoin, start_clu
         failing.clear()
         wait_until(lambda: not notes_in_bucket(minio, bucket))
         cluster.down()
+
+
+@pytest.mark.parametrize("kept_by", ["note", "state", "retention", "nothing"])
+def test_clean_keeps_a_version_for_the_jobs_that_it_can_know_of(
+    nearjoin, start_cluster, minio, join, read, tmp_path, kept_by
+):
+    bucket, state = minio.new_bucket(), tmp_path / "state"
+    table = f"{bucket}/table"
+
+    def only_read(exchange):
+        if exchange.command == "PUT" and kept_by != "note":
+            return exchange.refuse(403, "AccessDenied")
+        return exchange.pass_on()
+
+    nearjoin.run(*join, "--out", table, env=minio.env)
+    with s3_front(minio, only_read) as env:
+        cluster = start_cluster(1, *SMALL, "--state", state, env=env)
+        read(cluster, table, WAITING)
+        wait_until(lambda: notes_in_bucket(minio, bucket) == (kept_by == "note"))
+        nearjoin.run(*join, "--out", table, env=minio.env)
+        options = {"state": ["--state", state], "retention": ["--retention", "1h"]}.get(kept_by, [])
+        nearjoin.run(*CLEAN, table, *options, env=minio.env)
+        cluster.add_worker()
+        nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT if kept_by == "nothing" else 0)
+        cluster.down()
+    assert any(tmp_path.glob("out/_delta_log/*.json")) == (kept_by != "nothing")
 
 
 def test_the_next_leader_writes_a_missing_note(start_cluster, read, table):

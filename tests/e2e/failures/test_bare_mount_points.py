@@ -59,6 +59,21 @@ def test_a_local_job_fails_only_if_it_has_changed_no_row(nearjoin, small_tables,
         assert set(pool.map(ending, LOOKS)) - {(False, 50)} == {(True, 100)}
 
 
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_job_without_a_cluster_outlasts_a_moment_without_its_share(nearjoin, small_tables, tmp_path, name):
+    library = defects.leaving_share(tmp_path)
+
+    def rows(leaves):
+        (share := tmp_path / f"share-{leaves}").mkdir()
+        env = library | {"SHARE": str(share), "LEAVES": str(leaves), "RETURNS": str(leaves + 5)}
+        join = ["join", *small_tables, "-k", 1, "--out", share / name, "--threads", 1]
+        nearjoin.run(*join, env=env, launcher=defects.OWN_MOUNTS)
+        return len(read_rows(share / name))
+
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(rows, range(1, 60))) == {50}
+
+
 MOMENTS = {
     "once": [[look] for look in range(20, 50)],
     "twice": [[look, look + 5] for look in range(24, 36)],

@@ -1,11 +1,12 @@
-"""The damaged plan of a queued job holds nothing up."""
+"""A damaged record of a queued job holds nothing up."""
 
 import json
 
 import defects
 import pytest
 from harness import wait_until
-from test_stranded_jobs import NIGHT, ending_of, submit
+from oracle import read_rows
+from test_stranded_jobs import NIGHT, ask, assert_unknown, ending_of, kill_leader_after, submit
 
 
 @pytest.mark.parametrize(
@@ -79,6 +80,57 @@ def test_clean_keeps_all_versions_for_a_plan_without_a_copy(nearjoin, start_clus
     plan.write_bytes(sound)
     nearjoin.run(*clean)
     assert not old.exists()
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize(
+    ("last_write", "damaged", "is_committed"),
+    [
+        (defects.THE_OUTCOME, "outcome.json", False),
+        (defects.THE_VERDICT, "outcome.json", True),
+        ("*/night/ending.json", "outcome.json", True),
+        ("*/night/ending.json", "ending.json", True),
+    ],
+    ids=["outcome", "outcome with a verdict", "outcome with an ending", "ending"],
+)
+def test_a_job_ends_although_its_outcome_or_ending_is_damaged(
+    nearjoin, start_cluster, small_tables, tmp_path, name, last_write, damaged, is_committed
+):
+    state, out = tmp_path / "state", tmp_path / name
+    nearjoin.run("join", *small_tables, "--out", out, "-k", 1)
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    leader = kill_leader_after(cluster, last_write, [*small_tables, "--out", out, "-k", 2], tmp_path)
+    record = state / "jobs/night" / damaged
+    record.write_bytes(record.read_bytes()[:100])
+    cluster.restart(leader)
+    wait = nearjoin.start("wait", "night", "--cluster", cluster.file, "--json")
+    ending = json.loads(wait.communicate(timeout=30)[0])
+    assert (ending["state"], len(read_rows(out))) == (("committed", 100) if is_committed else ("failed", 50))
+    wait_until(lambda: not (state / "queue/night").exists())
+    defects.restart_with(cluster, leader)
+    assert ending_of(cluster)["state"] == ending["state"]
+
+
+def test_a_job_whose_plan_is_damaged_in_its_last_write_holds_up_no_cancel(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    state, out = tmp_path / "state", tmp_path / "out.parquet"
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
+    (leader,) = cluster.coordinators
+    defects.restart_with(
+        cluster, leader, env=defects.pausing_after(defects.Before("*/out.parquet"), tmp_path)
+    )
+    submit(cluster, "join", *small_tables, "--out", out, "--min-workers", 2, *NIGHT)
+    cluster.add_worker()
+    wait_until((tmp_path / "paused").exists)
+    cluster.kill(leader)
+    plan = min(state.glob("jobs/night/opened/*.json"))
+    sound = plan.read_bytes()
+    plan.write_bytes(sound[:100])
+    cluster.restart(leader)
+    assert_unknown(cluster)
+    plan.write_bytes(sound)
+    assert ask(cluster, "wait")["result_rows"] == len(read_rows(out))
 
 
 def test_a_job_that_trips_the_leader_fails_alone(

@@ -1,22 +1,18 @@
-"""An output that is deleted, one that is only away and one that is mounted late are told apart."""
+"""A job whose output is deleted, moved or away ends only on proof. Until then, its ending is unknown."""
 
 import shutil
 import subprocess
-from contextlib import suppress
 
 import defects
 import pytest
-from harness import wait_until
+from defects import A_LOG_ENTRY, THE_OUTCOME, THE_VERDICT, Before
+from harness import CANCELLED, UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import read_rows
 from test_bad_nodes import needs_mounts
-from test_stranded_jobs import NIGHT, ending_of, status_of, submit
+from test_stranded_jobs import NIGHT, ask, assert_unknown, ending_of, kill_leader_after, status_of, submit
 
 SMALL = ["--threads", 1, "--memory", "1G"]
-
-
-def cancel(cluster):
-    return cluster.nearjoin.start("cancel", "night", "--cluster", cluster.file, "--patience", 200)
 
 
 def restore(cluster, backup, state):
@@ -27,49 +23,49 @@ def restore(cluster, backup, state):
 
 
 @pytest.mark.parametrize(
-    ("name", "last_write"), [("table", "*/_delta_log/0*.json"), ("file.parquet", "*/attempts/begun-*")]
+    ("name", "last_write"),
+    [
+        ("table", THE_OUTCOME),
+        ("table", A_LOG_ENTRY),
+        ("file.parquet", THE_OUTCOME),
+        ("file.parquet", Before("*/file.parquet")),
+    ],
 )
-def test_a_job_that_may_have_published_can_be_cancelled_once_its_folder_is_deleted(
+def test_a_job_that_decided_to_commit_stays_unknown_once_its_folder_is_deleted(
     nearjoin, start_cluster, small_tables, tmp_path, name, last_write
 ):
-    cluster = start_cluster(1, *SMALL)
-    (leader,) = cluster.coordinators
-    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, tmp_path))
-    nearjoin.start("join", *small_tables, "--out", tmp_path / "out" / name, *NIGHT, "--cluster", cluster.file)
-    wait_until((tmp_path / "paused").exists)
-    cluster.kill(leader)
+    cluster, out = start_cluster(1, *SMALL), tmp_path / "out" / name
+    leader = kill_leader_after(cluster, last_write, [*small_tables, "--out", out], tmp_path)
     shutil.rmtree(tmp_path / "out")
     cluster.restart(leader)
-    assert cancel(cluster).wait(60) == 0
-    assert status_of(cluster)["state"] == "cancelled"
+    assert_unknown(cluster)
+    assert not (tmp_path / "out").exists()
+    nearjoin.run("join", *small_tables, "-k", 1, "--out", out, "--cluster", cluster.file)
+    assert ask(cluster, "wait", "--patience", 2, code=UNAVAILABLE)
+    assert len(read_rows(out)) == 50
 
 
-def published_by_a_dead_leader(start_cluster, tables, out, folder):
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_the_leader_that_accepted_a_job_cancels_it_without_its_output(
+    start_cluster, small_tables, tmp_path, name
+):
     cluster = start_cluster(1, *SMALL)
-    (leader,) = cluster.coordinators
-    defects.restart_with(cluster, leader, env=defects.pausing_after("*/_delta_log/0*.json", folder))
-    cluster.nearjoin.start("join", *tables, "--out", out, *NIGHT, "--cluster", cluster.file)
-    wait_until((folder / "paused").exists)
-    cluster.kill(leader)
-    return cluster
-
-
-def cancel_for_a_while(cluster):
-    """For twice as long as a leader takes to give up an output."""
-    with suppress(subprocess.TimeoutExpired):
-        cancel(cluster).wait(20)
+    submit(cluster, "join", *small_tables, "--out", tmp_path / "out" / name, "--min-workers", 2, *NIGHT)
+    away = (tmp_path / "out").rename(tmp_path / "away")
+    assert ask(cluster, "cancel")["state"] == "cancelled"
+    away.rename(tmp_path / "out")
+    cluster.add_worker()
+    defects.restart_with(cluster, cluster.coordinators[0])
+    ask(cluster, "wait", code=CANCELLED)
+    assert not [*tmp_path.glob("out/*.parquet"), *tmp_path.glob("out/*/_delta_log/*.json")]
 
 
 def lose_side_files(start_cluster, tables, out, last_write, loss):
-    """The leader dies after that write. A first result loses its side `folder`, a later one its `files`."""
-    cluster, marks = start_cluster(1, *SMALL), out.parents[1]
-    (leader,) = cluster.coordinators
+    """The leader dies at that write. A first result loses its side `folder`, a later one its `files`."""
+    cluster = start_cluster(1, *SMALL)
     if loss == "files":
         cluster.nearjoin.run("join", *tables, "-k", 1, "--out", out)
-    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, marks))
-    cluster.nearjoin.start("join", *tables, "--out", out, *NIGHT, "--cluster", cluster.file)
-    wait_until((marks / "paused").exists)
-    cluster.kill(leader)
+    leader = kill_leader_after(cluster, last_write, [*tables, "--out", out], out.parents[1])
     only = ["-type", "f"] if loss == "files" else []
     subprocess.run(["find", out.with_name(f".{out.name}.nearjoin"), *only, "-delete"], check=True)
     cluster.restart(leader)
@@ -77,62 +73,65 @@ def lose_side_files(start_cluster, tables, out, last_write, loss):
 
 
 @pytest.mark.parametrize("loss", ["folder", "files"])
-def test_a_job_that_lost_its_notes_is_not_cancelled_while_its_file_may_land(
+def test_a_job_that_lost_its_side_files_is_not_cancelled_while_its_file_may_land(
     start_cluster, small_tables, tmp_path, loss
 ):
     out = tmp_path / "out/file.parquet"
-    cluster = lose_side_files(start_cluster, small_tables, out, "*/attempts/begun-*", loss)
-    cancel_for_a_while(cluster)
+    cluster = lose_side_files(start_cluster, small_tables, out, Before("*/file.parquet"), loss)
+    assert_unknown(cluster)
     (upload,) = out.parent.glob(".nearjoin-tmp-*")
     upload.rename(out)  # As the old leader's call would, if it had only been slow.
-    assert ending_of(cluster)["state"] == "committed"
+    assert ask(cluster, "wait")["state"] == "committed"
 
 
 @pytest.mark.parametrize("loss", ["folder", "files"])
-def test_a_job_that_lost_its_notes_before_any_attempt_can_be_cancelled(
-    start_cluster, small_tables, tmp_path, loss
+def test_a_job_that_lost_its_side_files_before_its_verdict_holds_up_nobody(
+    nearjoin, start_cluster, small_tables, tmp_path, loss
 ):
     out = tmp_path / "out/file.parquet"
-    cluster = lose_side_files(start_cluster, small_tables, out, "*/night/outcome.json", loss)
-    assert cancel(cluster).wait(60) == 0
-    assert status_of(cluster)["state"] == "cancelled"
+    cluster = lose_side_files(start_cluster, small_tables, out, THE_OUTCOME, loss)
+    nearjoin.run("join", *small_tables, "-k", 2, "--out", out, "--cluster", cluster.file)
+    assert_unknown(cluster)
+    assert len(read_rows(out)) == 100
 
 
-def test_a_published_job_is_not_cancelled_while_its_table_is_in_another_folder(
-    start_cluster, small_tables, tmp_path, request
+@pytest.mark.parametrize(
+    "last_write", [THE_OUTCOME, THE_VERDICT, A_LOG_ENTRY], ids=["outcome", "verdict", "entry"]
+)
+@pytest.mark.parametrize("to", ["another folder", "another disk"])
+def test_a_job_that_decided_to_commit_does_so_once_its_moved_table_is_back(
+    start_cluster, small_tables, tmp_path, last_write, to
 ):
-    out, moved = tmp_path / "share/live/out", tmp_path / "share/attic/out"
-    cluster = published_by_a_dead_leader(start_cluster, small_tables, out, tmp_path)
-    moved.parent.mkdir()
-    out.rename(moved)
-    cluster.restart(cluster.coordinators[0])
-    cancel_for_a_while(cluster)
+    cluster, out, moved = start_cluster(1, *SMALL), tmp_path / "out", tmp_path / "moved"
+    leader = kill_leader_after(cluster, last_write, [*small_tables, "--out", out], tmp_path)
+    if to == "another disk":
+        shutil.copytree(out, moved)
+        shutil.rmtree(out)
+    else:
+        out.rename(moved)
+    cluster.restart(leader)
+    assert_unknown(cluster)
     moved.rename(out)
-    state = ending_of(cluster)["state"]
-    if int(subprocess.check_output(["stat", "-c", "%W", tmp_path])) == 0:
-        request.applymarker(pytest.mark.xfail(state == "cancelled", reason="no birth times, as on NFS"))
-    assert state == "committed"
+    assert ask(cluster, "cancel", code=USAGE)["state"] == "committed"
+    assert (ask(cluster, "wait")["version"], len(read_rows(out))) == (0, 1000)
 
 
-def test_so_can_one_whose_table_on_s3_is_deleted(nearjoin, start_cluster, small_tables, tmp_path):
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_job_that_decided_to_commit_stays_unknown_once_its_output_on_s3_is_deleted(
+    start_cluster, small_tables, tmp_path, name
+):
     with Minio(tmp_path / "minio") as minio:
-        cluster = start_cluster(1, *SMALL, env=minio.env)
-        (leader,), url = cluster.coordinators, minio.new_bucket()
+        cluster, url = start_cluster(1, *SMALL, env=minio.env), minio.new_bucket()
         bucket = url.removeprefix("s3://")
-        defects.restart_with(cluster, leader, env=defects.pausing_after("*/attempts/begun-*", tmp_path))
-        nearjoin.start(
-            "join", *small_tables, "--out", f"{url}/out", *NIGHT, "--cluster", cluster.file, env=minio.env
-        )
-        wait_until((tmp_path / "paused").exists)
-        cluster.kill(leader)
+        leader = kill_leader_after(cluster, THE_OUTCOME, [*small_tables, "--out", f"{url}/{name}"], tmp_path)
         for each in minio.client.list_objects_v2(Bucket=bucket)["Contents"]:
             minio.client.delete_object(Bucket=bucket, Key=each["Key"])
         cluster.restart(leader)
-        assert cancel(cluster).wait(60) == 0
-        assert status_of(cluster)["state"] == "cancelled"
+        assert_unknown(cluster)
+        assert minio.client.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
-def test_a_job_without_workers_whose_output_is_silent_can_be_cancelled_after_a_restart(
+def test_after_a_restart_a_cancel_holds_but_is_told_only_once_the_silent_output_answers(
     start_cluster, small_tables, tmp_path
 ):
     with Minio(tmp_path / "minio") as minio:
@@ -142,37 +141,16 @@ def test_a_job_without_workers_whose_output_is_silent_can_be_cancelled_after_a_r
         )
         minio.pause()
         defects.restart_with(cluster, cluster.coordinators[0])
-        assert cancel(cluster).wait(60) == 0
-        assert status_of(cluster)["state"] == "cancelled"
-
-
-@pytest.mark.parametrize("fate", ["away", "deleted"])
-def test_a_job_that_committed_after_the_backup_is_cancelled_only_if_its_output_is_deleted(
-    start_cluster, small_tables, tmp_path, fate
-):
-    share, state = tmp_path / "share", tmp_path / "state"
-    cluster = start_cluster(1, *SMALL, "--state", state)
-    submit(cluster, "join", *small_tables, "--out", share / "out", "--min-workers", 2, *NIGHT)
-    shutil.copytree(state, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
-    cluster.add_worker()
-    assert ending_of(cluster)["state"] == "committed"
-    restore(cluster, tmp_path / "backup", state)
-    away = share.rename(tmp_path / "away")
-    if fate == "deleted":
-        shutil.rmtree(away)
-    cluster.restart(cluster.coordinators[0])
-    cancelling = cancel(cluster)
-    if fate == "away":
-        wait_until((state / "jobs/night/outcome.json").exists)
-        wait_until(lambda: cancelling.poll() is not None or status_of(cluster)["store_fault"])
-        away.rename(share)
-    assert ending_of(cluster)["state"] == ("committed" if fate == "away" else "cancelled")
+        assert_unknown(cluster, seconds=60)
+        minio.resume()
+        cluster.add_worker()
+        assert ask(cluster, "wait", code=CANCELLED)["state"] == "cancelled"
 
 
 @pytest.mark.parametrize(
     ("name", "moved"), [("out", "share/out"), ("out", "share"), ("out.parquet", "share")]
 )
-def test_a_restored_job_that_never_ran_can_be_cancelled_after_its_output_was_moved(
+def test_a_restored_job_that_never_ran_is_cancelled_once_its_moved_output_is_back(
     start_cluster, small_tables, tmp_path, name, moved
 ):
     state = tmp_path / "state"
@@ -180,20 +158,21 @@ def test_a_restored_job_that_never_ran_can_be_cancelled_after_its_output_was_mov
     submit(cluster, "join", *small_tables, "--out", tmp_path / "share" / name, "--min-workers", 2, *NIGHT)
     shutil.copytree(state, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
     restore(cluster, tmp_path / "backup", state)
-    (tmp_path / moved).rename(tmp_path / f"{moved}.old")
+    away = (tmp_path / moved).rename(tmp_path / f"{moved}.old")
     cluster.restart(cluster.coordinators[0])
-    assert cancel(cluster).wait(60) == 0
-    assert status_of(cluster)["state"] == "cancelled"
+    assert_unknown(cluster)
+    away.rename(tmp_path / moved)
+    assert ask(cluster, "cancel")["state"] == "cancelled"
 
 
 @needs_mounts
 @pytest.mark.parametrize("name", ["table", "file.parquet"])
-def test_a_waiting_job_commits_to_a_share_that_is_mounted_after_its_acceptance(
+def test_a_job_that_was_accepted_on_a_bare_mount_point_leaves_the_share_alone(
     nearjoin, start_cluster, small_tables, tmp_path, name
 ):
     server, share = tmp_path / "server", tmp_path / "share"
     nearjoin.run("join", *small_tables, "--out", server / name, "-k", 1)
-    nearjoin.run("join", *small_tables, "--out", tmp_path / name, "-k", 2)
+    before = read_rows(server / name)
     cluster = start_cluster(1, *SMALL)
     (leader,), (worker,) = cluster.coordinators, cluster.workers
     cluster.kill(worker)
@@ -203,8 +182,8 @@ def test_a_waiting_job_commits_to_a_share_that_is_mounted_after_its_acceptance(
     subprocess.run([*inside, "mount", "--bind", server, share], check=True)
     worker["launcher"] = inside
     cluster.restart(worker)
-    assert ending_of(cluster)["state"] == "committed"
-    assert read_rows(server / name) == read_rows(tmp_path / name)
+    assert ending_of(cluster)["state"] == "failed"
+    assert read_rows(server / name) == before
 
 
 def test_a_job_names_a_share_that_hangs_while_its_file_is_put_together(start_cluster, small_tables, tmp_path):

@@ -5,6 +5,7 @@ import signal
 import pytest
 from defects import A_PART, paused_after
 from harness import SUPERSEDED, USAGE
+from oracle import read_rows
 
 
 def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_tables, tmp_path):
@@ -19,6 +20,29 @@ def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_
     _, stderr = first.communicate(timeout=300)
     assert first.returncode == SUPERSEDED, stderr
     assert sorted(path.name for path in tmp_path.iterdir()) == ["out.parquet", "tables"]
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["ended", "killed after its commit"])
+def test_a_retry_of_a_committed_job_replaces_no_later_file(nearjoin, small_tables, tmp_path, is_killed):
+    out = tmp_path / "results/out.parquet"
+    monday, tuesday, wednesday = (
+        ["join", *small_tables, "--out", out, "--job-id", job, "-k", k]
+        for k, job in enumerate(["night-1", "night-10", "night"], 1)
+    )
+    if is_killed:
+        first = paused_after(nearjoin, "*/out.parquet", *monday)
+        first.kill()
+        first.wait()
+    else:
+        nearjoin.run(*monday)
+    run = nearjoin.json(*tuesday)["run_id"]
+    later = out.read_bytes()
+    assert nearjoin.json(*monday)["state"] == "committed"
+    assert nearjoin.json(*tuesday)["run_id"] == run
+    assert out.read_bytes() == later
+    nearjoin.run(*wednesday)
+    assert len(read_rows(out)) == 150
+    assert list(out.parent.iterdir()) == [out]
 
 
 @pytest.mark.parametrize(("metric", "threshold"), [("l2", "--max-distance"), ("dot", "--min-score")])

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import E2E, INPUT, USAGE, wait_until
+from harness import E2E, INPUT, UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import make_table, read_rows
 from peaks import noise, npy_tables
@@ -37,6 +36,29 @@ def ending_of(cluster, job="night"):
 
 def submit(cluster, *command):
     cluster.nearjoin.run(*command, "--cluster", cluster.file, "--detach")
+
+
+def ask(cluster, command, *options, code=0):
+    return cluster.nearjoin.json(command, "night", "--cluster", cluster.file, *options, code=code)
+
+
+def assert_unknown(cluster, seconds=30):
+    """Nothing proves how the job ends, so a cancel says so in good time."""
+    cancel = cluster.nearjoin.start("cancel", "night", "--cluster", cluster.file, "--patience", 200, "--json")
+    report = json.loads(cancel.communicate(timeout=seconds)[0])
+    assert (cancel.returncode, report["state"]) == (UNAVAILABLE, "running")
+    assert report["store_fault"]
+
+
+def kill_leader_after(cluster, last_write, options, folder):
+    """The job's own client is gone too."""
+    (leader,) = cluster.coordinators
+    defects.restart_with(cluster, leader, env=defects.pausing_after(last_write, folder))
+    client = cluster.nearjoin.start("join", *options, *NIGHT, "--cluster", cluster.file, env=cluster.env)
+    wait_until((folder / "paused").exists)
+    client.kill()
+    cluster.kill(leader)
+    return leader
 
 
 @contextmanager
@@ -212,7 +234,7 @@ def test_a_job_that_0_2_0_accepted_finishes_without_scratch(nearjoin, tmp_path, 
     assert read_rows(tmp_path / "out") == read_rows(tmp_path / "fresh")
 
 
-def test_a_job_whose_output_is_deleted_while_the_leader_is_down_fails(
+def test_a_job_whose_output_is_deleted_while_the_leader_is_down_is_unknown(
     nearjoin, start_cluster, small_tables, endless_tables, tmp_path
 ):
     cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
@@ -222,8 +244,10 @@ def test_a_job_whose_output_is_deleted_while_the_leader_is_down_fails(
         cluster.kill(leader)
         shutil.rmtree(tmp_path / "out")
         cluster.restart(leader)
-    assert ending_of(cluster)["state"] == "failed"
-    assert "do not delete it" in nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT).stderr
+    report = ask(cluster, "wait", "--patience", 5, code=UNAVAILABLE)
+    assert report["state"] == "running"
+    assert str(tmp_path / "out") in report["store_fault"]
+    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file)
 
 
 def on_small_disk(cluster, disk, mebibytes):
@@ -313,79 +337,25 @@ def test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file(
     assert list(job.outputs.iterdir()) == [job.out]
 
 
-@pytest.mark.parametrize("name", ["table", "file.parquet"])
-def test_a_job_that_decided_to_commit_can_be_cancelled_once_its_folder_is_deleted(
-    nearjoin, start_cluster, small_tables, tmp_path, name
-):
-    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
-    (leader,) = cluster.coordinators
-    defects.restart_with(cluster, leader, env=defects.pausing_after("*/outcome.json", tmp_path))
-    nearjoin.start("join", *small_tables, "--out", tmp_path / "out" / name, *NIGHT, "--cluster", cluster.file)
-    wait_until((tmp_path / "paused").exists)
-    cluster.kill(leader)
-    shutil.rmtree(tmp_path / "out")
-    cluster.restart(leader)
-    nearjoin.run("cancel", "night", "--cluster", cluster.file)
-    assert status_of(cluster)["state"] == "cancelled"
-
-
-@pytest.mark.parametrize(
-    ("name", "leaves_a_folder"), [("table", True), ("file.parquet", True), ("table", False)]
-)
-def test_a_restored_job_is_not_cancelled_while_its_share_is_away(
-    nearjoin, start_cluster, small_tables, tmp_path, name, leaves_a_folder
-):
-    share, state = tmp_path / "share", tmp_path / "state"
-    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", "--state", state)
-    (leader,), client = cluster.coordinators, ["--cluster", cluster.file]
-    defects.restart_with(cluster, leader, env=defects.pausing_after("*/outcome.json", tmp_path))
-    job = nearjoin.start("join", *small_tables, "--out", share / name, *NIGHT, *client)
-    wait_until((tmp_path / "paused").exists)
-    cluster.kill(leader)
-    shutil.copytree(state, tmp_path / "backup")
-    cluster.restart(leader)
-    assert job.wait(60) == 0
-    for node in leader, *cluster.workers:
-        cluster.kill(node)
-    shutil.rmtree(state)
-    (tmp_path / "backup").rename(state)
-    share.rename(tmp_path / "away")
-    if leaves_a_folder:
-        share.mkdir()
-    cluster.restart(leader)
-    cancel = nearjoin.start("cancel", "night", *client)
-    with pytest.raises(subprocess.TimeoutExpired):
-        cancel.wait(20)
-    (tmp_path / "away").rename(share)
-    nearjoin.run("wait", "night", *client)
-
-
 @needs_mounts
-@pytest.mark.parametrize("may_land", [True, False])
+@pytest.mark.parametrize("is_decided", [True, False])
 def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
-    nearjoin, start_cluster, small_tables, tmp_path, may_land
+    nearjoin, start_cluster, small_tables, tmp_path, is_decided
 ):
-    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    cluster, out = start_cluster(1, "--threads", 1, "--memory", "1G"), tmp_path / "out"
     join = ["join", *small_tables, "--cluster", cluster.file, "--out"]
-    nearjoin.run(*join, tmp_path / "out")
+    nearjoin.run(*join, out)
     (leader,) = cluster.coordinators
-    defects.mount_read_only(cluster, leader, tmp_path / "out/_delta_log")
-    nearjoin.run(*join, tmp_path / "out", *NIGHT, "--detach", "--min-workers", 2)
-    if may_land:
-        (companions,) = tmp_path.glob("out/_data/night-*")
-        (companions / "_writes_version_1").touch()
-    cluster.add_worker()
+    if is_decided:
+        kill_leader_after(cluster, defects.THE_OUTCOME, [*small_tables, "--out", out], tmp_path)
+    defects.mount_read_only(cluster, leader, out / "_delta_log")
+    nearjoin.run(*join, out, *NIGHT, "--detach")
     wait_until(lambda: "Read-only file system" in str(status_of(cluster)))
-    if may_land:
-        wait_until(lambda: "Read-only file system" in (status_of(cluster)["activity"] or ""))
     nearjoin.run(*join, tmp_path / "other")
-    if not may_land:
-        failure = nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT)
-        assert "Read-only file system" in failure.stderr
-        return
+    failure = ask(cluster, "wait", "--patience", 5, code=UNAVAILABLE if is_decided else INPUT)
+    assert "Read-only file system" in failure["error"]["message"]
     defects.restart_with(cluster, leader, launcher=[])
-    ending = ending_of(cluster)
-    assert (ending["state"], ending["version"]) == ("committed", 1)
+    assert ask(cluster, "wait", code=0 if is_decided else INPUT)["version"] == (1 if is_decided else None)
 
 
 def test_a_job_whose_output_is_silent_can_be_cancelled(

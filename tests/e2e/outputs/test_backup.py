@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from harness import REPOSITORY, USAGE, wait_until
+from harness import REPOSITORY, UNAVAILABLE, USAGE, wait_until
 from oracle import make_table, read_rows
 
 BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(
@@ -148,7 +148,6 @@ def restored_records(nearjoin, own_cluster, night, tmp_path):
     wait_for_empty_queue(tmp_path)
     own_cluster.kill(*own_cluster.workers)
     nearjoin.run(*night(2), "--detach", "--min-workers", 1)
-    wait_until(lambda: any(tmp_path.glob("state/jobs/night-2/attempts/origin-*")))
     own_cluster.kill(*own_cluster.coordinators)
 
     def commit():
@@ -186,14 +185,15 @@ def test_a_restored_job_waits_for_its_log(nearjoin, own_cluster, is_cancelled):
 
 
 @pytest.mark.usefixtures("restored_records")
-def test_clean_trusts_no_ending_without_the_log(nearjoin, own_cluster, tmp_path):
+def test_neither_cancel_nor_clean_harms_a_job_before_its_table_is_back(nearjoin, own_cluster, tmp_path):
     own_cluster.restart(*own_cluster.coordinators)
-    nearjoin.run("cancel", "night-2", "--cluster", own_cluster.file)
+    nearjoin.run("cancel", "night-2", "--cluster", own_cluster.file, code=UNAVAILABLE)
     wait_for_empty_queue(tmp_path)
     restore_all_but_the_log()
     nearjoin.run("clean", "--out", "nights", "--state", "state", "--retention", "0s", "--delete")
     restore_the_log()
     assert DeltaTable("nights").to_pyarrow_table().num_rows == 2 * 50 * 20
+    assert nearjoin.json("wait", "night-2", "--cluster", own_cluster.file)["version"] == 1
 
 
 def test_clean_gives_up_no_job_without_the_log(nearjoin, small_tables, tmp_path, monkeypatch):
@@ -225,19 +225,40 @@ def test_a_refused_clean_gives_up_no_job(nearjoin, small_tables, tmp_path):
     assert nearjoin.json(*join)["version"] == 0
 
 
-def test_a_table_is_refused_until_its_restore_is_complete(nearjoin, small_tables, tmp_path, monkeypatch):
+@pytest.fixture
+def first_job_in_the_backup(nearjoin, small_tables, tmp_path, monkeypatch):
+    """Gives its command. It committed during the backup, and the table is gone."""
     monkeypatch.chdir(tmp_path)
     (tmp_path / "state").mkdir()
-    join = ["join", *small_tables, "--out", "nights"]
-    nearjoin.run(*join)
-    shell(BACK_UP)
+    join = ["join", *small_tables, "--out", "nights", "--job-id", "first"]
+    job = defects.paused_after(nearjoin, "*/plan.json", *join)
+    job.kill()
+    job.wait()
+    back_up_around(lambda: nearjoin.run(*join))
     shutil.rmtree("nights")
+    return join
+
+
+def test_a_job_that_runs_during_a_restore_is_never_mixed_with_the_copy(nearjoin, first_job_in_the_backup):
     *first_steps, last_step = RESTORE_TABLE.strip().splitlines()
     shell("\n".join(first_steps))
-    for command in join, ["clean", "--out", "nights", "--delete"]:
-        assert "log-being-restored" in nearjoin.run(*command, code=USAGE).stderr
+    run = nearjoin.json(*first_job_in_the_backup)["run_id"]
+    with pytest.raises(subprocess.CalledProcessError):
+        shell(last_step)
+    shutil.rmtree("nights")
     shell(last_step)
-    assert nearjoin.json(*join)["version"] == 1
+    assert nearjoin.json(*first_job_in_the_backup)["run_id"] != run
+    assert (DeltaTable("nights").version(), len(read_rows(Path("nights")))) == (0, 50 * 20)
+
+
+def test_clean_takes_nothing_from_a_table_that_is_restored_in_the_order_for_s3(
+    nearjoin, first_job_in_the_backup
+):
+    for folder in "data", "_delta_log", "_nearjoin", "_data":
+        shutil.copytree(f"backup/nights/{folder}", f"nights/{folder}", dirs_exist_ok=True)
+        nearjoin.run("clean", "--out", "nights", "--retention", "0s", "--delete", code=None)
+    assert nearjoin.json(*first_job_in_the_backup)["version"] == 0
+    assert len(read_rows(Path("nights"))) == 50 * 20
 
 
 def test_a_restored_index_serves_joins_and_is_refreshed(nearjoin, small_tables, tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ import signal
 
 import polars as pl
 import pytest
-from defects import A_PART, paused_after
+from defects import A_PART, paused_after, withdraw_a_first_job
 from deltalake import DeltaTable
 from harness import INPUT
 
@@ -107,16 +107,9 @@ def land(late):
 
 
 @pytest.fixture
-def withdraw(nearjoin, start_cluster, endless_tables, tmp_path):
-    """Cancels a table's first job after it has begun its entry, so that version 0 has no result."""
-
+def withdraw(nearjoin, small_tables, tmp_path):
     def run():
-        out, on_cluster = tmp_path / "out", ["--cluster", start_cluster(1).file]
-        nearjoin.run("join", *endless_tables, *on_cluster, "--out", out, "--job-id", "first", "--detach")
-        (companions,) = out.glob("_data/first-*")
-        (companions / "_writes_version_0").touch()
-        nearjoin.run("cancel", "first", *on_cluster)
-        assert "WITHDRAW" in entry(tmp_path, 0).read_text()
+        withdraw_a_first_job(nearjoin, ["join", *small_tables, "--out", tmp_path / "out"], tmp_path / "out")
 
     return run
 
@@ -285,9 +278,8 @@ def paused_first_job(night, tmp_path):
     return lay_out
 
 
-@pytest.mark.parametrize("marker", ["_put_if_absent.probe", "_writes_version_0"], ids=["dead", "ending"])
-def test_a_paused_first_job_spoils_no_trimmed_log(night, paused_first_job, tmp_path, marker):
-    paused_first_job(marker)
+def test_a_paused_first_job_spoils_no_trimmed_log(night, paused_first_job, tmp_path):
+    paused_first_job("_put_if_absent.probe")
     night("c")
     DeltaTable(tmp_path / "out").create_checkpoint()
     night("d")

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from defects import A_PART, paused_after
+from defects import A_PART, other_clock, paused_after
 from deltalake import DeltaTable
 from harness import INPUT, SUPERSEDED, wait_until
 from oracle import read_table
@@ -101,6 +101,31 @@ def test_a_submit_that_is_held_up_on_its_way_keeps_its_place(nearjoin, start_clu
     link.release.set()
 
     assert (end_of(earlier), k_of(tmp_path / "out")) == (SUPERSEDED, 3)
+
+
+@pytest.mark.parametrize(
+    ("is_heard", "machine", "keeps_its_place"),
+    [(True, "other", True), (False, "same", True), (False, "other", False)],
+)
+def test_a_retry_keeps_the_place_of_a_command_that_a_leader_or_its_machine_knows(
+    nearjoin, start_cluster, small_tables, tmp_path, is_heard, machine, keeps_its_place
+):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    (leader,) = cluster.coordinators
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file, "--patience", 200]
+    earlier = [*join, "--job-id", "night", "-k", 1, "--min-workers", 2]
+    if is_heard:
+        nearjoin.run(*earlier, "--detach")
+    cluster.kill(leader)
+    if not is_heard:
+        first = nearjoin.start(*earlier)
+        assert any("trying for up to" in line for line in first.stderr)
+        first.send_signal(signal.SIGSTOP)
+    cluster.restart(leader)
+    nearjoin.run(*join, "-k", 2)
+    cluster.add_worker()
+    retry = nearjoin.start(*earlier, env=other_clock(tmp_path) if machine == "other" else {})
+    assert (end_of(retry), k_of(tmp_path / "out")) == ((SUPERSEDED, 2) if keeps_its_place else (0, 1))
 
 
 @pytest.mark.parametrize("meanwhile", ["drop", "checkpoint", "link to folder", "link to file", "own process"])

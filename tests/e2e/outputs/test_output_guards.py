@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from defects import A_PART, A_QUEUED_JOB, paused_after
+from defects import A_PART, A_QUEUED_JOB, paused_after, withdraw_a_first_job
 from deltalake import DeltaTable, write_deltalake
 from harness import E2E, INPUT, SUPERSEDED, USAGE
 from oracle import make_table, read_table, write_inputs
@@ -255,15 +255,12 @@ def test_parts_that_were_written_after_the_output_was_deleted_are_no_strangers(
 
 
 @pytest.mark.parametrize("then", [[], ["--partition", "day=1"]], ids=["whole", "partition"])
-def test_a_first_job_that_began_its_entry_can_be_cancelled(
-    nearjoin, start_cluster, endless_tables, small_tables, tmp_path, then
+def test_a_first_job_that_was_withdrawn_leaves_the_table_to_any_other(
+    nearjoin, start_cluster, small_tables, tmp_path, then
 ):
     on_cluster = ["--cluster", start_cluster(1).file]
     out = tmp_path / "out"
-    nearjoin.run("join", *endless_tables, *on_cluster, "--out", out, "--job-id", "first", "--detach")
-    (companions,) = out.glob("_data/first-*")
-    (companions / "_writes_version_0").touch()
-    nearjoin.run("cancel", "first", *on_cluster)
+    withdraw_a_first_job(nearjoin, ["join", *small_tables, "--out", out], out)
     assert DeltaTable(out).to_pyarrow_table().column_names == ["no_result_yet"]
 
     assert nearjoin.json("join", *small_tables, *on_cluster, "--out", out, *then)["version"] == 1

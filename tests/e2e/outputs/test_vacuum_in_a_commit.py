@@ -1,9 +1,11 @@
 """Another tool deletes a job's files between its last look at them and its log entry."""
 
+import os
 import signal
+import time
 
 import pytest
-from defects import paused_after
+from defects import A_LOG_ENTRY, A_PART, Before, paused_after
 from deltalake import DeltaTable
 from harness import INPUT
 from oracle import make_table, write_inputs
@@ -22,7 +24,7 @@ def test_readers_get_the_previous_result_back(nearjoin, small_tables, tmp_path, 
     if not is_first:
         nearjoin.run(*join, "-k", 1)
     before, parts = [] if is_first else rows_of(out), set(out.glob("data/**/*.pq"))
-    job = paused_after(nearjoin, "*/_writes_version_*", *join, "-k", 2)
+    job = paused_after(nearjoin, Before(A_LOG_ENTRY), *join, "-k", 2)
     (set(out.glob("data/**/*.pq")) - parts).pop().unlink()
     job.send_signal(signal.SIGCONT)
     assert "VACUUM" in job.communicate(timeout=60)[1]
@@ -57,8 +59,27 @@ def test_a_deleted_copy_costs_no_other_partition_its_rows(nearjoin, tmp_path):
     nearjoin.run(*night(1, None))
     DeltaTable(out).optimize.z_order(["query_id"])
     before = rows_of(out)
-    job = paused_after(nearjoin, "*/_writes_version_*", *night(2, 7))
+    job = paused_after(nearjoin, Before(A_LOG_ENTRY), *night(2, 7))
     next(out.glob("data/**/0-copy-*")).unlink()
     job.send_signal(signal.SIGCONT)
     assert job.wait(60) == INPUT
     assert rows_of(out) == before
+
+
+@pytest.mark.parametrize(
+    "moment", [A_PART, Before(A_LOG_ENTRY), A_LOG_ENTRY], ids=["scoring", "before", "after"]
+)
+def test_a_vacuum_whose_retention_exceeds_the_job_takes_none_of_its_files(
+    nearjoin, small_tables, tmp_path, moment
+):
+    out = tmp_path / "out"
+    join = ["join", *small_tables, "--out", out]
+    nearjoin.run(*join, "-k", 1)
+    (orphan := out / "data/orphan.pq").touch()
+    os.utime(orphan, (time.time() - 7200,) * 2)
+    job = paused_after(nearjoin, moment, *join, "-k", 2)
+    DeltaTable(out).vacuum(retention_hours=1, dry_run=False, enforce_retention_duration=False, full=True)
+    assert not orphan.exists()
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) == 0
+    nearjoin.run("verify", *join[1:], "-k", 2)

@@ -3,8 +3,9 @@
 import re
 import threading
 
+import pyarrow.parquet as pq
 import pytest
-from harness import wait_until
+from harness import UNAVAILABLE, wait_until
 from minio import Minio
 from s3_front import s3_front
 
@@ -35,9 +36,7 @@ def is_last_upload(exchange):
     return exchange.command == "PUT" and exchange.path.partition("?")[0].endswith("/out.parquet")
 
 
-def test_a_job_whose_upload_found_the_file_gone_can_be_cancelled(
-    nearjoin, minio, start_cluster, small_tables, out
-):
+def test_a_job_whose_upload_found_the_file_gone_is_unknown(nearjoin, minio, start_cluster, small_tables, out):
     is_deleted = threading.Event()
 
     def delete_first(exchange):
@@ -51,34 +50,25 @@ def test_a_job_whose_upload_found_the_file_gone_can_be_cancelled(
         cluster = ["--cluster", start_cluster(1, env=env).file]
         nearjoin.run("join", *small_tables, "--out", out, *NIGHT, *cluster, "--detach", env=env)
         wait_until(is_deleted.is_set)
-        nearjoin.run("cancel", "night", *cluster)
-        assert nearjoin.json("status", "night", *cluster)["state"] == "cancelled"
+        assert nearjoin.json("cancel", "night", *cluster, code=UNAVAILABLE)["state"] == "running"
+    assert minio.client.list_objects_v2(Bucket=out.split("/")[2])["KeyCount"] == 0
 
 
 @pytest.mark.parametrize(
     "deleted",
-    ["/_data/", "/data/|_writes_version", ".nearjoin/", ""],
+    ["/_data/", "/data/|_verdict", ".nearjoin/", ""],
     ids=["notes", "all but the marker", "side folder", "all"],
 )
 def test_a_job_does_not_end_while_its_upload_may_land(
     nearjoin, minio, start_cluster, small_tables, out, deleted
 ):
-    is_held, may_land, withdrawals = threading.Event(), threading.Event(), []
+    is_held, may_land = threading.Event(), threading.Event()
 
     def hold(exchange):
         if is_last_upload(exchange):
             is_held.set()
             may_land.wait()
-        # Each begins with a look at the names in the job's own folder.
-        if is_held.is_set() and "delimiter=" in exchange.path and "night-" in exchange.path:
-            withdrawals.append(exchange.path)
         exchange.pass_on()
-
-    def has_tried_to_withdraw():
-        has_tried = len(withdrawals) > 1
-        status = nearjoin.json("status", "night", "--cluster", cluster.file)
-        assert status["state"] in ("queued", "running")
-        return has_tried
 
     with s3_front(minio, hold) as env:
         try:
@@ -89,8 +79,10 @@ def test_a_job_does_not_end_while_its_upload_may_land(
             cluster.kill(cluster.coordinators[0])
             delete_beside(minio, out, deleted)
             cluster.restart(cluster.coordinators[0])
-            nearjoin.start("cancel", "night", "--cluster", cluster.file, "--patience", 200)
-            wait_until(has_tried_to_withdraw, 90)
+            assert nearjoin.json("cancel", *job, code=UNAVAILABLE)["state"] == "running"
         finally:
             may_land.set()
+        wait_until(
+            lambda: pq.read_table(out.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 100
+        )
         assert nearjoin.json("wait", *job)["result_rows"] == 100

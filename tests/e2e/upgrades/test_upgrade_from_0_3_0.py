@@ -130,6 +130,15 @@ def test_a_cluster_finishes_its_queue(nearjoin, minio, upgraded):
     assert not [key for key in keys_in(minio) if "_writes_version_" in key and "alone-" not in key]
 
 
+def test_a_job_that_was_withdrawing_commits_nothing(nearjoin, minio, upgraded):
+    assert nearjoin.run(
+        "wait", "withdrawing", "--cluster", upgraded.file, "--patience", 5, code=None
+    ).returncode
+    assert version_of(minio, "withdrawing") == 0
+    nearjoin.run(*join_of("withdrawing")[:-2], "--cluster", upgraded.file)
+    assert rows_in(minio, "withdrawing") == expected(minio)
+
+
 def test_offers_are_committed_to_their_iceberg_tables_once(nearjoin, minio, upgraded, tmp_path, monkeypatch):
     for name, value in (nearjoin.env | {"NEARJOIN_BIN": str(BINARY)}).items():
         monkeypatch.setenv(name, value)
