@@ -182,6 +182,14 @@ class Records {
     return modified_ms < *store_now_ms_ - age_ms;
   }
 
+  // A table's first job has pinned no version, by which a log that is not back yet would show.
+  bool MayBeInMissingLog(const Plan& plan) const {
+    if (plan.spec().single_file() || plan.spec().has_iceberg()) return false;
+    if (!store_.ListNames(std::format("{}/{}", request_.out, delta::kLogFolder)).empty()) return false;
+    const auto verdict = ReadVerdict(store_, plan);
+    return verdict && WordOf(verdict->outcome()) == ending::Word::kCommit;
+  }
+
   bool GivesUp(const std::string& job_id, const JobFiles& files) {
     if (!request_.may_write || ledger_.ReadEnding(job_id)) return false;
     auto plan = ledger_.ReadPlan(job_id);
@@ -195,6 +203,7 @@ class Records {
         (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms) ||
          AwaitsLog(store_, *plan)))
       return false;
+    if (MayBeInMissingLog(*plan)) return false;
     if (request_.dry_run) return given_up_.insert(RunIdOf(*plan)).second;
     const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
     const JobStatus status = Commit(store_, *plan, Cancelled(StatusOf(*plan)), options, pool_);
