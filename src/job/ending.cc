@@ -64,8 +64,7 @@ class Try {
       outcome_ = ledger_.Decide(Sealed(outcome_));
       read_.outcome = WordOf(outcome_);
     } catch (const DamagedRecord& damage) {
-      outcome_ = Failed(outcome_.status(), ToFailure(damage));
-      read_.outcome = Word::kDamaged;
+      NoteDamage(damage);
     }
     // An outcome binds nobody until it is copied, so one that is given up is as good as lost.
     if (options_.gives_up && read_.outcome == Word::kCommit) {
@@ -82,6 +81,11 @@ class Try {
     outcome.set_format_version(FormatVersionOf(outcome));
     outcome.mutable_status()->set_run_id(RunIdOf(*plan_));
     return outcome;
+  }
+
+  void NoteDamage(const DamagedRecord& damage) {
+    outcome_ = Failed(outcome_.status(), ToFailure(damage));
+    read_.outcome = Word::kDamaged;
   }
 
   // A fault that counts turns the proposal into one to abort. For any other, this returns the status.
@@ -143,7 +147,11 @@ class Try {
         return std::nullopt;
       case Move::kCopyOutcome:
       case Move::kWriteAbort:
-        if (read_.outcome == Word::kCommit && TakeWholePlan()) return ReadAgain();
+        try {
+          if (read_.outcome == Word::kCommit && TakeWholePlan()) return ReadAgain();
+        } catch (const DamagedRecord& damage) {
+          NoteDamage(damage);  // Nothing could be published without the plan.
+        }
         output_->WriteVerdict(outcome_);
         ReadVerdictAndMarker();
         if (!verdict_ && read_.has_marker)
