@@ -63,6 +63,12 @@ class StorePatience {
   std::optional<std::chrono::steady_clock::time_point> stuck_since_;
 };
 
+// The command may give up on a job whose ending is unknown, and its report then says why.
+void Show(const JobStatus& latest, ProgressLine& progress, Console& console) {
+  if (latest.ending_is_unknown()) console.Record(JobToJson(latest));
+  if (!console.quiet) progress.Show(latest);
+}
+
 void Follow(Client& client, const JobStatus& status, Console& console,
             const std::function<void(const JobStatus&)>& check = {}) {
   console.Record({{"job_id", status.job_id()}});
@@ -71,7 +77,7 @@ void Follow(Client& client, const JobStatus& status, Console& console,
     bool has_warned = false;
     return client.Await(status, [&](const JobStatus& latest) {
       if (latest.late() && !std::exchange(has_warned, true)) progress.Warn(DescribeLateness(latest));
-      if (!console.quiet) progress.Show(latest);
+      Show(latest, progress, console);
       if (check) check(latest);
     });
   }();
@@ -92,13 +98,11 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
   return status;
 }
 
-JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console& console,
+JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& console,
                         const JobSpec* submitted = nullptr) {
   ProgressLine progress;
-  const auto show = [&](const JobStatus& latest) {
-    if (!console.quiet) progress.Show(latest);
-  };
-  return client.Cancel(job_id, show, submitted);
+  return client.Cancel(
+      job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
 void RunInProcess(const JobSettings& settings, Console& console) {

@@ -332,8 +332,8 @@ JobStatus Client::Cancel(const std::string& job_id, const std::function<void(con
   for (;;) {
     JobStatus status = Call(request).job();
     if (HasEnded(status)) return status;
-    if (status.ending_is_unknown()) throw UnknownEndingError(status);
     on_progress(status);
+    if (status.ending_is_unknown()) throw UnknownEndingError(status);
   }
 }
 
