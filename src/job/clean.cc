@@ -121,7 +121,7 @@ class Records {
     const bool has_plan = plan && RunIdOf(*plan) == run_id;
     if (std::ranges::all_of(files, delta::IsOfDraft) &&
         (EndsAsSuperseded(run_id, files.back()) ||
-         (!has_plan && IsDeadDraft(files.back(), plan.has_value()))))
+         (!has_plan && IsDeadDraft(files.back(), plan || EndingOfRun(run_id)))))
       return {.is_dead_draft = true};
     if (given_up_.contains(run_id)) return {.told = ending::Told::kUncommitted};
     if (!has_plan) return {.told = is_local() ? ToldWithoutPlan(run_id, files) : ending::Told::kNothing};
@@ -157,11 +157,17 @@ class Records {
  private:
   bool is_local() const { return url_ != request_.state_url; }
 
+  std::optional<JobStatus> EndingOfRun(const std::string& run_id) const {
+    const auto ending = ledger_.ReadEnding(BareRun(run_id, request_.out));
+    return ending && ending->run_id() == run_id ? ending : std::nullopt;
+  }
+
   // If the output is moved or deleted under a job without a cluster, its plan goes too. But it leaves an
   // ending, or at least a note.
-  ending::Told ToldWithoutPlan(const std::string& run_id, std::span<const ObjectInfo> files) const {
-    const auto ending = ledger_.ReadEnding(BareRun(run_id, request_.out));
-    if (ending && ending->run_id() == run_id) return ToldOf(ending);
+  ending::Told ToldWithoutPlan(const std::string& run_id, std::span<const ObjectInfo> files) {
+    if (!IsOlder(std::ranges::max(files, {}, &ObjectInfo::modified_ms).modified_ms, request_.retention_ms))
+      return ending::Told::kNothing;
+    if (const auto ending = EndingOfRun(run_id)) return ToldOf(ending);
     const auto is_note = [](const ObjectInfo& file) { return file.url.ends_with(delta::kOrphanMarker); };
     const bool is_orphan =
         std::ranges::any_of(files, is_note) && std::ranges::none_of(files, delta::IsJobMarker);
@@ -213,7 +219,7 @@ class Records {
     return HasEnded(status);
   }
 
-  // Of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
+  // Of a plan that was to be stored here. Its id is taken, or it is long overdue.
   bool IsDeadDraft(const ObjectInfo& marker, bool id_is_taken) {
     if (!delta::IsJobMarker(marker)) return IsOlder(marker.modified_ms, request_.retention_ms);
     const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
@@ -335,7 +341,7 @@ delta::Cleaning CleanTable(Store& store, const CleanRequest& request, const Acco
   options.judge = [&](const std::string& run_id, auto files, const delta::State& log) -> delta::Fate {
     const Account account = account_of(run_id, files);
     if (account.is_dead_draft || account.told != ending::Told::kNothing) ended_runs.insert(run_id);
-    if (account.is_dead_draft) return {.marker_goes = true};
+    if (account.is_dead_draft) return {.parts_go = true, .marker_goes = true};
     Plan run = BareRun(run_id, request.out);
     run.set_pinned_version(account.pinned_version);
     return FateInTable(store, run, account.told, log, writing);
