@@ -77,7 +77,11 @@ def test_a_result_and_its_records(work, nearjoin, tmp_path, name):
     work.join("--job-id", "night")
     right, named = nearjoin.json("digest", work.out), set()
     for file in flips(work.out.parent, 6):
-        if "_nearjoin" in file.parts and is_named(work.join("--job-id", "night", code=None), file):
+        if file.name == "ending.json":  # The log stands in for it.
+            work.join("--job-id", "night")
+            assert (nearjoin.json("digest", work.out), len(list(work.out.glob("_delta_log/*")))) == (right, 1)
+            named.add(file.name)
+        elif "_nearjoin" in file.parts and is_named(work.join("--job-id", "night", code=None), file):
             named.add(file.name)
         elif is_named(nearjoin.run("digest", work.out, code=None), file):
             named.add(file.suffix)

@@ -47,6 +47,7 @@ def test_a_late_plan_does_not_stand_for_the_next_run(nearjoin, minio, small_tabl
         nearjoin.run(*join, "-k", 1, env=env)
     plan = out.replace("out.parquet", ".out.parquet.nearjoin/jobs/night/plan.json")
     minio.client.put_object(**key(plan), Body=plans[0])
+    minio.client.delete_object(**key(out))  # Its footer has the id.
     nearjoin.run(*join, "-k", 2, env=minio.env)
     assert read(minio, out).num_rows == 100
 

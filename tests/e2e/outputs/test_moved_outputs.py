@@ -23,9 +23,12 @@ def late_parts(nearjoin, tmp_path):
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
     assert job.returncode == INPUT, errors
-    for note in out.glob("_data/*/_lost_its_marker"):
-        note.unlink()  # So only the ending tells.
-    return list(out.glob("data/**/*.pq"))
+    assert not any(out.glob("data/**/*.pq"))
+    # As if it had been killed before it tidied, so that only the ending tells.
+    shutil.copytree(moved / "data", out / "data", dirs_exist_ok=True, copy_function=shutil.copy)
+    shutil.rmtree(out / "_data")
+    assert (parts := list(out.glob("data/**/*.pq")))
+    return parts
 
 
 @pytest.mark.parametrize("job_id", ["night", "another"])
