@@ -126,8 +126,8 @@ def test_clean_keeps_a_version_for_the_jobs_that_it_can_know_of(
         read(cluster, table, WAITING)
         wait_until(lambda: notes_in_bucket(minio, bucket) == (kept_by == "note"))
         nearjoin.run(*join, "--out", table, env=minio.env)
-        options = {"state": ["--state", state], "retention": ["--retention", "1h"]}.get(kept_by, [])
-        nearjoin.run(*CLEAN, table, *options, env=minio.env)
+        clean = ["clean", "--out", table, "--delete", "--retention", "1h" if kept_by == "retention" else "0s"]
+        nearjoin.run(*clean, *["--state", state] * (kept_by == "state"), env=minio.env)
         cluster.add_worker()
         nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT if kept_by == "nothing" else 0)
         cluster.down()

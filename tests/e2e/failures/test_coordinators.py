@@ -263,12 +263,17 @@ def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join, 
     cluster.kill(cluster.leader())
     cluster.add_worker()
     nearjoin.run(*join, "--min-workers", 2, "--job-id", "night", code=CANCELLED)
-    assert_only_the_notice_is_left(tmp_path / "out")
+    assert_only_its_verdict_is_left(tmp_path / "out")
 
 
-def assert_only_the_notice_is_left(out):
+def assert_only_its_verdict_is_left(out):
     """A job's turn is kept in its output, and is cleared away after its end."""
-    wait_until(lambda: {name for _, _, files in out.walk() for name in files} <= {"READ_AS_DELTA_TABLE.txt"})
+
+    def others():
+        return {name for folder, _, files in out.walk() if folder.name != ".verdicts" for name in files}
+
+    wait_until(lambda: others() <= {"READ_AS_DELTA_TABLE.txt"})
+    assert ["CANCELLED" in verdict.read_text() for verdict in out.glob("_data/.verdicts/*")] == [True]
     assert not (out / "_delta_log").exists()
 
 
@@ -366,7 +371,7 @@ def test_a_job_without_its_client_is_cancelled_only_in_a_state_that_a_worker_has
     wait_until(lambda: nearjoin.run(*cancel, code=None).returncode == 0)
     cluster.add_worker()
     nearjoin.run("wait", "night", "--cluster", cluster.file, code=CANCELLED)
-    assert_only_the_notice_is_left(tmp_path / "out")
+    assert_only_its_verdict_is_left(tmp_path / "out")
 
 
 @pytest.mark.parametrize("out", ["out", "out.parquet"])
@@ -390,4 +395,4 @@ def test_ctrl_c_cancels_a_job_that_waits_for_workers_for_good(nearjoin, cluster,
     marker.touch()
     wait_until(lambda: not marker.exists())
     nearjoin.run(*join, "--job-id", "night", code=CANCELLED)
-    assert_only_the_notice_is_left(tmp_path / "out")
+    assert_only_its_verdict_is_left(tmp_path / "out")

@@ -33,6 +33,6 @@ def test_a_job_that_ctrl_c_could_not_cancel_leaves_nothing_in_the_temporary_fold
 
     cluster.resume(worker)
     cluster.restart(leader)
-    ending = nearjoin.run("wait", "night", "--cluster", cluster.file, "--json", code=None)
-    assert json.loads(ending.stdout)["error"]["kind"] == "input"
+    ending = nearjoin.run("wait", "night", "--cluster", cluster.file, "--json", "--patience", 2, code=None)
+    assert json.loads(ending.stdout)["ending_is_unknown"]
     assert not any(temporary.iterdir())

@@ -27,7 +27,8 @@ def late_parts(nearjoin, tmp_path):
     # As if it had been killed before it tidied, so that only the ending tells.
     shutil.copytree(moved / "data", out / "data", dirs_exist_ok=True, copy_function=shutil.copy)
     shutil.rmtree(out / "_data")
-    assert (parts := list(out.glob("data/**/*.pq")))
+    parts = list(out.glob("data/**/*.pq"))
+    assert parts
     return parts
 
 

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import json
 import threading
 import uuid
 from urllib.parse import unquote
@@ -10,7 +11,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from harness import INPUT, SUPERSEDED
+from harness import INPUT
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, rows_of, write_inputs
 from peaks import npy_tables
@@ -229,13 +230,13 @@ def test_a_plan_may_land_after_its_twin_has_ended(nearjoin, minio, bucket, join)
 
     def run_twin_first(exchange):
         if exchange.command == "PUT" and exchange.path.endswith("/plan.json") and not twins:
-            twins.append(nearjoin.start(*command, env=minio.env))
+            twins.append(nearjoin.start(*command, "--json", env=minio.env))
             twins[0].wait()
         exchange.pass_on()
 
     with s3_front(minio, run_twin_first) as env:
-        nearjoin.run(*command, env=env, code=SUPERSEDED)
-    assert twins[0].returncode == 0
+        report = nearjoin.json(*command, env=env)
+    assert (twins[0].returncode, report["run_id"]) == (0, json.loads(twins[0].stdout.read())["run_id"])
     assert rows_at(minio, f"{bucket}/out.parquet") == EXPECTED
 
 
