@@ -133,10 +133,13 @@ class Try {
     const auto fault = FaultOf(follow_rules, /*gives_up=*/true);
     if (!fault) return *status;
     fault_ = fault;
-    if (read_.history == Past::kThisRun || (fault->kind() == ErrorKind::kUnavailable && !options_.has_waited))
-      return Unknown();
+    if (read_.history == Past::kThisRun) return Unknown();
     read_.history = Past::kNoAnswer;
-    return Make(ending::NextMove(read_)).value();
+    const Move move = ending::NextMove(read_);
+    // A witness only gives the output its time, so its ending is not unknown.
+    if (fault->kind() == ErrorKind::kUnavailable && !options_.has_waited)
+      return Waiting(outcome_.status(), *fault, move == Move::kUnknown);
+    return Make(move).value();
   }
 
   // Empty if the rules have more to say.
