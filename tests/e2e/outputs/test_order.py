@@ -153,7 +153,9 @@ def test_a_waiting_job_is_superseded(nearjoin, start_cluster, small_tables, tmp_
         DeltaTable(out).create_checkpoint()
     cluster.add_worker()
 
-    assert (end_of(earlier), k_of(out), k_of(spelling)) == (SUPERSEDED, 3, 3)
+    # The new table is not the one in which it took its turn.
+    assert earlier.wait(120) == (INPUT if meanwhile == "drop" else SUPERSEDED), earlier.stderr.read()
+    assert (k_of(out), k_of(spelling)) == (3, 3)
 
 
 def test_the_slower_of_two_equal_commands_succeeds_too(nearjoin, tmp_path):
