@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from defects import A_PART, paused_after
+from defects import A_LOG_ENTRY, A_PART, Before, paused_after
 from harness import SUPERSEDED, USAGE
 from oracle import read_rows
 
@@ -43,6 +43,19 @@ def test_a_retry_of_a_committed_job_replaces_no_later_file(nearjoin, small_table
     nearjoin.run(*wednesday)
     assert len(read_rows(out)) == 150
     assert list(out.parent.iterdir()) == [out]
+
+
+@pytest.mark.parametrize("moment", [Before(A_LOG_ENTRY), A_LOG_ENTRY], ids=["before", "after"])
+def test_a_job_that_is_killed_at_its_entry_stops_no_later_job(nearjoin, small_tables, tmp_path, moment):
+    join = ["join", *small_tables, "--out", tmp_path / "out", "-k"]
+    nearjoin.run(*join, 1)
+    job = paused_after(nearjoin, moment, *join, 2, "--job-id", "night")
+    job.kill()
+    job.wait()
+    is_lost = isinstance(moment, Before)
+    assert nearjoin.json(*join, 3)["version"] == (1 if is_lost else 2)
+    nearjoin.run(*join, 2, "--job-id", "night", code=SUPERSEDED if is_lost else 0)
+    assert len(read_rows(tmp_path / "out")) == 150
 
 
 @pytest.mark.parametrize(("metric", "threshold"), [("l2", "--max-distance"), ("dot", "--min-score")])

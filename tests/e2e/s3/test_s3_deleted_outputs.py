@@ -1,4 +1,4 @@
-"""A `.parquet` output loses files while the upload that replaces it is on its way."""
+"""The upload that replaces a `.parquet` output is refused, or files are deleted while it is on its way."""
 
 import re
 import threading
@@ -52,6 +52,39 @@ def test_a_job_whose_upload_found_the_file_gone_is_unknown(nearjoin, minio, star
         wait_until(is_deleted.is_set)
         assert nearjoin.json("cancel", "night", *cluster, code=UNAVAILABLE)["state"] == "running"
     assert minio.client.list_objects_v2(Bucket=out.split("/")[2])["KeyCount"] == 0
+
+
+def test_a_job_whose_upload_is_denied_lets_an_earlier_one_commit_and_goes_on_later(
+    nearjoin, minio, start_cluster, small_tables, out
+):
+    is_denied, is_mended = threading.Event(), threading.Event()
+
+    def deny(exchange):
+        is_later = is_last_upload(exchange) and b":later-" in exchange.body
+        if is_later and not is_mended.is_set():
+            is_denied.set()
+            return exchange.refuse(403, "AccessDenied")
+        return exchange.pass_on()
+
+    def k_of_file():
+        return pq.read_table(out.removeprefix("s3://"), filesystem=minio.filesystem).num_rows // 50
+
+    with s3_front(minio, deny) as env:
+        cluster = start_cluster(1, env=env)
+        client = ["--cluster", cluster.file]
+        join = ["join", *small_tables, "--out", out, *client, "--detach", "--job-id"]
+        nearjoin.run(*join, "earlier", "-k", 2, "--min-workers", 2, env=env)
+        nearjoin.run(*join, "later", "-k", 3, env=env)
+        wait_until(is_denied.is_set)
+        cluster.add_worker()
+        nearjoin.run("wait", "earlier", *client)
+        assert (
+            "AccessDenied" in nearjoin.run("wait", "later", *client, "--patience", 1, code=UNAVAILABLE).stderr
+        )
+        assert k_of_file() == 2
+        is_mended.set()
+        nearjoin.run("wait", "later", *client)
+        assert k_of_file() == 3
 
 
 @pytest.mark.parametrize(
