@@ -101,8 +101,7 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
 JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& console,
                         const JobSpec* submitted = nullptr) {
   ProgressLine progress;
-  return client.Cancel(
-      job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
+  return client.Cancel(job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
 void RunInProcess(const JobSettings& settings, Console& console) {
