@@ -74,6 +74,10 @@ void RequireBareValues(std::string_view cell) {
   };
   static constexpr Wrapping kWrappings[] = {{"\x93NUMPY", "descr", "a .npy file"},
                                             {"\x80", "numpy.", "a pickled NumPy array"},
+                                            {"cnumpy", "multiarray", "a pickled NumPy array"},
+                                            {"\x80\4\x95", "]\x94(", "a pickled list"},
+                                            {"\x80\5\x95", "]\x94(", "a pickled list"},
+                                            {"PK\3\4", ".npy", "a .npz file"},
                                             {"PK\3\4", "data.pkl", "a PyTorch file"}};
   constexpr size_t kHeadBytes = 64;
   for (const auto& [start, word, name] : kWrappings) {

@@ -461,12 +461,22 @@ def test_an_index_with_no_vector_type_serves_a_join_with_int16(nearjoin, tmp_pat
     assert read_rows(tmp_path / "out") == nearest(values, values, "int16")
 
 
-def as_npy(row):
-    np.save(cell := io.BytesIO(), row)
+def saved(save, row):
+    save(cell := io.BytesIO(), row)
     return cell.getvalue()
 
 
-@pytest.mark.parametrize(("pack", "name"), [(as_npy, ".npy file"), (pickle.dumps, "pickled NumPy array")])
+@pytest.mark.parametrize(
+    ("pack", "name"),
+    [
+        (lambda row: saved(np.save, row), ".npy file"),
+        (lambda row: saved(np.savez, row), ".npz file"),
+        (pickle.dumps, "pickled NumPy array"),
+        (lambda row: pickle.dumps(row, protocol=1), "pickled NumPy array"),
+        (lambda row: pickle.dumps(row.tolist(), protocol=4), "pickled list"),
+        (lambda row: pickle.dumps(row.tolist(), protocol=5), "pickled list"),
+    ],
+)
 @pytest.mark.parametrize("options", [[], ["--invalid", "skip"], ["--use-dims", 2]])
 def test_a_header_in_a_binary_vector_is_not_scored(nearjoin, tmp_path, pack, name, options):
     table = pa.table({"id": range(5), "vector": [pack(row) for row in np.eye(5, 8, dtype="i1")]})
