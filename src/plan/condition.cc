@@ -7,6 +7,7 @@
 #include "plan/spec.h"
 #include "table/file/vector_type.h"
 #include "table/opening/joined_tables.h"
+#include "table/opening/spellings.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -32,8 +33,11 @@ void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
   SettlePartitionKeys(queries, base, PairedKeys(spec));
   const int first_key = AttributeSchema(base)->num_fields() - static_cast<int>(BaseKeyColumns(spec).size());
   for (int key = 0; key < spec.distinct_on_size(); ++key) SettleGroupKey(base, first_key + key);
-  if (!spec.where().empty())
-    SettleConditionFolders(queries, base, *table::ParsePairFilter(spec.where()), PairedKeys(spec));
+  if (spec.where().empty()) return;
+  const auto parsed = table::ParsePairFilter(spec.where());
+  table::RequireFieldsAt(parsed->quoted_dots[table::Term::kQuery], queries);
+  table::RequireFieldsAt(parsed->quoted_dots[table::Term::kBase], base);
+  SettleConditionFolders(queries, base, *parsed, PairedKeys(spec));
 }
 
 std::shared_ptr<const table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,

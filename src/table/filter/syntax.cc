@@ -50,6 +50,7 @@ struct Names {
 
   std::vector<std::string> all;
   std::unordered_map<std::string, size_t> places;
+  std::vector<QuotedDot> quoted_dots;
 };
 
 void NumberColumns(Condition& condition, Names& columns) {
@@ -67,9 +68,10 @@ class Parser {
   ParsedPairFilter Parse() {
     Condition condition = Disjunction();
     if (!rest_.empty()) Refuse("AND, OR, a comparison or the end");
-    return {{std::move(condition), std::move(columns_.all)},
+    return {{std::move(condition), std::move(columns_.all), std::move(columns_.quoted_dots)},
             std::move(terms_),
-            {std::move(columns_of_side_[0].all), std::move(columns_of_side_[1].all)}};
+            {std::move(columns_of_side_[0].all), std::move(columns_of_side_[1].all)},
+            {std::move(columns_of_side_[0].quoted_dots), std::move(columns_of_side_[1].quoted_dots)}};
   }
 
  private:
@@ -141,7 +143,7 @@ class Parser {
     if (auto number = TakeNumber()) return {Operand::kNumber, std::move(*number)};
     const std::string word(Word());
     if (IsAtQuotedName() || (!word.empty() && rest_.substr(word.size()).starts_with('.')))
-      return Column(TakeName());
+      return Column(TakeName(columns_));
     const std::string upper = absl::AsciiStrToUpper(word);
     if (word.empty() || std::ranges::count(kKeywords, upper) > 0) Refuse("a column or a value");
     Skip(word.size());
@@ -195,9 +197,9 @@ class Parser {
     const bool is_of_query = TakeWord("query");
     if (!is_of_query && !TakeWord("base")) return false;
     if (!Take(".")) Refuse("a point and a column's name");
-    const std::string name = TakeName();
-    if (name.empty()) Refuse("a column's name");
     term.side = is_of_query ? Term::kQuery : Term::kBase;
+    const std::string name = TakeName(columns_of_side_[term.side]);
+    if (name.empty()) Refuse("a column's name");
     term.column = columns_of_side_[term.side].PlaceOf(name);
     return true;
   }
@@ -205,18 +207,24 @@ class Parser {
   bool IsAtQuotedName() const { return rest_.starts_with('"') || rest_.starts_with('`'); }
 
   // A column's, or with dots a field's. Each step may have quotes of its own.
-  std::string TakeName() {
+  std::string TakeName(Names& names) {
     std::string name;
+    std::vector<size_t> quoted_dots;
     for (;; name += '.') {
-      if (IsAtQuotedName()) {
+      const bool is_quoted = IsAtQuotedName();
+      if (is_quoted) {
         name += TakeQuoted();
       } else {
         if (Word().empty()) Refuse(name.empty() ? "a column's name" : "a field's name");
         name += Word();
         Skip(Word().size());
       }
-      if (!Take(".")) return name;
+      if (!Take(".")) break;
+      if (is_quoted || IsAtQuotedName()) quoted_dots.push_back(name.size());
     }
+    if (quoted_dots.size() > kMostNesting) Refuse(std::format("at most {} fields in a name", kMostNesting));
+    for (const size_t place : quoted_dots) names.quoted_dots.push_back({name, place});
+    return name;
   }
 
   void AddStep(const std::string& function, Term& term) {

@@ -27,9 +27,17 @@ struct Condition {
   std::string comparison;         // Arrow's name for it, such as less_equal.
 };
 
+// A dot beside a quoted step, as in "a"."b". It is no part of a column's name, and so must lead into a
+// struct.
+struct QuotedDot {
+  std::string name;
+  size_t place = 0;  // In that.
+};
+
 struct ParsedFilter {
   Condition condition;
   std::vector<std::string> columns;  // Each spelling once.
+  std::vector<QuotedDot> quoted_dots;
 };
 
 struct Arithmetic {
@@ -55,6 +63,7 @@ struct ParsedPairFilter {
   ParsedFilter filter;  // Its columns are the terms' spellings.
   std::vector<Term> terms;
   std::array<std::vector<std::string>, 2> columns;  // Of the queries and of the base, each once.
+  std::array<std::vector<QuotedDot>, 2> quoted_dots;
 };
 
 // These throw kUsage, saying where the text goes wrong.

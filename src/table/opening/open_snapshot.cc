@@ -304,6 +304,7 @@ class SnapshotOpener {
     SettleAttributes();
     spellings_.RequireClear(columns_, listing_, facts_);
     for (const FieldPath& path : spellings_.Fields(store_, columns_, facts_)) *snapshot_.add_fields() = path;
+    if (!spec_.where().empty()) RequireFieldsAt(SharedFilter(spec_.where())->quoted_dots, snapshot_);
     NumberRows();
   }
 

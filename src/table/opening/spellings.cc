@@ -112,6 +112,22 @@ std::optional<FieldPath> OneField(const std::vector<PathInFile>& files) {
 
 }  // namespace
 
+void RequireFieldsAt(std::span<const QuotedDot> dots, const Snapshot& table) {
+  for (const auto& [name, place] : dots) {
+    size_t start = 0;
+    if (const FieldPath* path = FieldNamed(table, name)) {
+      for (const std::string& step : path->steps()) start += start <= place ? step.size() + 1 : 0;
+    }
+    if (start == place + 1) continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("the condition asks for the field {} of {}, but in {} the name {} stands for a "
+                            "column or field that has the dot in its own name",
+                            Quote(name.substr(place + 1)), Quote(name.substr(0, place)), table.spec().url(),
+                            Quote(name)),
+                "for that one, put the whole name in one pair of quotes; for the other, rename it");
+  }
+}
+
 Spellings::Spellings(const TableSpec& spec, const TableColumns& columns,
                      std::vector<std::string> filter_columns)
     : names_(std::move(filter_columns)) {

@@ -8,10 +8,14 @@
 #include <string>
 #include <vector>
 
+#include "table/filter/syntax.h"
 #include "table/listing.pb.h"
 #include "table/opening/table_columns.h"
 
 namespace nearjoin::table {
+
+// Throws kUsage where a name that holds the dot has won over the field that a condition asks for.
+void RequireFieldsAt(std::span<const QuotedDot> dots, const Snapshot& table);
 
 class Spellings {
  public:

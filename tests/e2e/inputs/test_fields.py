@@ -154,6 +154,19 @@ def test_a_column_with_a_dot_wins_and_names_may_not_clash(nearjoin, join, tmp_pa
 
 
 @pytest.mark.parametrize("writer", ["parquet", "delta"])
+def test_quoted_steps_never_give_a_column_with_a_dot(nearjoin, join, tmp_path, writer):
+    table = make_table(np.ones((1, 2)), a=[{"b": 1, "c": 2, "d": {"e": 3}, "d.e": 4}], **{"a.b": [5]})
+    for name in ("queries", "base"):
+        WRITERS[writer](table, tmp_path / name)
+    for option, side in (("--base-where", ""), ("--where", "base."), ("--where", "query.")):
+        nearjoin.run(*join, option, f'{side}"a.b" = 5 AND {side}"a"."c" = 2 AND {side}a."d.e" = 4')
+        assert len(read_rows(tmp_path / "out")) == 1
+        for name in ('"a"."b"', 'a."b"', "`a`.b", 'a."d".e'):
+            refusal = nearjoin.run(*join, option, f"{side}{name} > 0", code=USAGE)
+            assert "has the dot in its own name" in refusal.stderr
+
+
+@pytest.mark.parametrize("writer", ["parquet", "delta"])
 def test_a_wrong_name_gets_the_choices(nearjoin, join, tmp_path, writer):
     for name in ("queries", "base"):
         WRITERS[writer](tables(9, 1)[0], tmp_path / name)
