@@ -21,7 +21,8 @@ parse, so it answered "no" in just the cases that mattered.
 | Option | Outcome |
 |---|---|
 | Refuse each spelling that the SDK overlooks | Not built. Finding them takes a parser too, and files that the AWS tools read would be refused |
-| Read the profile as the AWS tools do, to learn what it names | Chosen: `store/s3_profile`. It also gives plain keys, and replaces the code for upper case. Roles, logins and processes stay with the SDK, and stop the job if they give nothing |
+| Read the profile as the AWS tools do, to learn what it names | Chosen: `store/s3_profile`. It also gives plain keys, and replaces the code for upper case |
+| Walk the SDK's chain as far as the first named source | Built, and removed. An independent test showed that the chain takes plain keys before a process, SSO or a web identity. One function now picks a single source, in the order of the AWS tools |
 | Let Arrow find its keys unless it is known to miss them | Removed, since that list was never complete. Python now gets the program's keys whenever a source is named. They are not renewed during one read, which then fails as a passing fault |
 | One identity for each table | Not built. It needs a client for each prefix on every node, and secrets in a job's records |
 | Refuse all jobs whose tables differ in their keys | Not built. A REST catalog makes keys for each table, so no two of its tables could be joined. Only keys and profiles that a user gave a catalog cause a refusal |

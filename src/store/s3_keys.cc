@@ -1,5 +1,6 @@
 #include "store/s3_keys.h"
 
+#include <aws/core/auth/GeneralHTTPCredentialsProvider.h>
 #include <aws/core/auth/LoginCredentialsProvider.h>
 #include <aws/core/auth/ProfileCredentialsProvider.h>
 #include <aws/core/auth/SSOCredentialsProvider.h>
@@ -7,7 +8,10 @@
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/platform/Environment.h>
 
+#include <algorithm>
+#include <format>
 #include <mutex>
+#include <optional>
 
 #include "store/s3_client.h"
 #include "store/s3_errors.h"
@@ -19,59 +23,81 @@ namespace {
 
 thread_local bool has_failed = false;
 
-template <typename Source>
-bool Is(const Aws::Auth::AWSCredentialsProvider& source) {
-  return dynamic_cast<const Source*>(&source) != nullptr;
-}
+using Source = std::shared_ptr<Aws::Auth::AWSCredentialsProvider>;
 
 bool IsSet(const char* variable) { return !Aws::Environment::GetEnv(variable).empty(); }
 
-bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const S3Profile& profile) {
-  if (Is<Aws::Auth::EnvironmentAWSCredentialsProvider>(source)) return IsSet("AWS_ACCESS_KEY_ID");
-  if (Is<Aws::Auth::ProfileCredentialsProvider>(source)) {
-    return !profile.is_found() || profile.Has("aws_access_key_id") || profile.Has("credential_process") ||
-           profile.Has("source_profile") || profile.Has("credential_source");
-  }
-  if (Is<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(source))
-    return IsSet("AWS_WEB_IDENTITY_TOKEN_FILE") || profile.Has("web_identity_token_file") ||
-           profile.Has("role_arn");
-  if (Is<Aws::Auth::SSOCredentialsProvider>(source))
-    return profile.Has("sso_role_name") || profile.Has("sso_account_id");
-  return Is<Aws::Auth::LoginCredentialsProvider>(source) && profile.Has("login_session");
-}
-
-// Gives a profile's plain keys, and reads them again in case another tool renews them.
-class PlainKeys final : public Aws::Auth::AWSCredentialsProvider {
+// Fetches keys again once they are old, or about to expire.
+class RenewedKeys final : public Aws::Auth::AWSCredentialsProvider {
  public:
-  explicit PlainKeys(std::string profile) : profile_(std::move(profile)) {}
+  RenewedKeys(std::function<Aws::Auth::AWSCredentials()> fetch, std::chrono::milliseconds lifetime)
+      : fetch_(std::move(fetch)), lifetime_(lifetime) {}
 
   Aws::Auth::AWSCredentials GetAWSCredentials() override {
     const std::scoped_lock lock(mutex_);
-    if (IsTimeToRefresh(kRereadMs) || keys_.GetAWSSecretKey().empty()) {
-      keys_ = S3Profile(profile_).Keys();
+    const bool expires = keys_.GetExpiration() < Aws::Utils::DateTime::Now() + std::chrono::minutes(1);
+    if (expires || keys_.GetAWSSecretKey().empty() || IsTimeToRefresh(lifetime_.count())) {
+      keys_ = fetch_();
       Reload();
     }
     return keys_;
   }
 
  private:
-  static constexpr long kRereadMs = 10'000;
-
-  const std::string profile_;
+  const std::function<Aws::Auth::AWSCredentials()> fetch_;
+  const std::chrono::milliseconds lifetime_;
   std::mutex mutex_;
   Aws::Auth::AWSCredentials keys_;
 };
 
-// Null if the SDK overlooks a role or a process, and would take the profile's plain keys for it.
-std::shared_ptr<Aws::Auth::AWSCredentialsProvider> SourceOfProfile(
-    const std::shared_ptr<Aws::Auth::AWSCredentialsProvider>& of_sdk, const std::string& name,
-    const S3Profile& profile) {
-  if (!profile.Has("aws_access_key_id")) return of_sdk;
-  const char* const rival = profile.SettingBeforeKeys();
-  if (rival == nullptr) return std::make_shared<PlainKeys>(name);
-  const bool is_seen = !Aws::Config::GetCachedCredentialsProfile(name).GetValue(rival).empty() ||
-                       !Aws::Config::GetCachedConfigValue(name, rival).empty();
-  return is_seen ? of_sdk : nullptr;
+// Another tool may rewrite them.
+Source PlainKeys(const std::string& profile) {
+  return std::make_shared<RenewedKeys>([=] { return S3Profile(profile).Keys(); }, std::chrono::seconds(10));
+}
+
+// The SDK would parse what it prints on standard error too.
+Source ProcessKeys(const std::string& command) {
+  return std::make_shared<RenewedKeys>(
+      [quiet = std::format("(exec 2>/dev/null\n{}\n)", command)] {
+        return Aws::Auth::GetCredentialsFromProcess(quiet);
+      },
+      std::chrono::minutes(5));
+}
+
+template <typename Kind>
+Source Among(const std::vector<Source>& sources) {
+  const auto found =
+      std::ranges::find_if(sources, [](const Source& source) { return dynamic_cast<Kind*>(source.get()); });
+  return found == sources.end() ? nullptr : *found;
+}
+
+// The first that the settings name, in the order of the AWS tools, which the SDK's chain does not keep.
+// It is null if it cannot work.
+std::optional<Source> NamedSource(const std::vector<Source>& of_sdk) {
+  if (IsSet("AWS_ACCESS_KEY_ID")) return Among<Aws::Auth::EnvironmentAWSCredentialsProvider>(of_sdk);
+  const std::string name = Aws::Auth::GetConfigProfileName();
+  const S3Profile profile(name);
+  if (!profile.is_found()) return Source();
+  if (profile.Has("source_profile") || profile.Has("credential_source")) {
+    // If the SDK overlooks the role, it takes the profile's other keys for it.
+    const bool sees_role = !Aws::Config::GetCachedCredentialsProfile(name).GetValue("role_arn").empty() ||
+                           !Aws::Config::GetCachedConfigValue(name, "role_arn").empty();
+    if (sees_role) return Among<Aws::Auth::ProfileCredentialsProvider>(of_sdk);
+    if (profile.Has("role_arn")) return Source();
+  }
+  if (IsSet("AWS_WEB_IDENTITY_TOKEN_FILE") || profile.Has("web_identity_token_file") ||
+      profile.Has("role_arn"))
+    return Among<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(of_sdk);
+  if (profile.Has("sso_role_name") || profile.Has("sso_account_id"))
+    return Among<Aws::Auth::SSOCredentialsProvider>(of_sdk);
+  if (profile.has_keys_in_credentials()) return PlainKeys(name);
+  if (profile.Has("login_session")) return Among<Aws::Auth::LoginCredentialsProvider>(of_sdk);
+  if (profile.Has("credential_process")) return ProcessKeys(profile.Get("credential_process"));
+  if (profile.Has("aws_access_key_id")) return PlainKeys(name);
+  if (IsSet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") || IsSet("AWS_CONTAINER_CREDENTIALS_FULL_URI"))
+    return Among<Aws::Auth::GeneralHTTPCredentialsProvider>(of_sdk);
+  if (profile.Has("source_profile") || profile.Has("credential_source")) return Source();
+  return std::nullopt;
 }
 
 }  // namespace
@@ -89,42 +115,21 @@ std::map<std::string, std::string> FindNamedKeys(const S3Settings& settings) {
 // A node may start while its source is away. No later one stands in for that, and nor does anonymity.
 S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
   if (IsSet("NEARJOIN_CATALOG_ANONYMOUS")) return;  // Python sets it for an Iceberg table.
-  const std::string name = Aws::Auth::GetConfigProfileName();
-  const S3Profile profile(name);
   const Aws::Auth::DefaultAWSCredentialsProviderChain chain(config.ResolveCredentialProviderConfig());
-  for (auto source : chain.GetProviders()) {
-    names_a_source_ = IsNamed(*source, profile);
-    if (Is<Aws::Auth::ProfileCredentialsProvider>(*source)) source = SourceOfProfile(source, name, profile);
-    if (source) sources_.push_back(source);
-    if (names_a_source_) return;
-  }
-  // The chain ends with a container's source, but leaves it out if its address is not allowed.
-  names_a_source_ =
-      IsSet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") || IsSet("AWS_CONTAINER_CREDENTIALS_FULL_URI");
+  const std::optional<Source> named = NamedSource(chain.GetProviders());
+  needs_keys_ = names_a_source_ = named.has_value();
+  source_ = named.value_or(Among<Aws::Auth::InstanceProfileCredentialsProvider>(chain.GetProviders()));
 }
 
 Aws::Auth::AWSCredentials S3Keys::GetAWSCredentials() {
   has_failed = false;  // A source may make requests of its own.
-  Aws::Auth::AWSCredentials keys = Fetch();
-  has_failed = keys.IsEmpty() && (names_a_source_ || source_ != nullptr);
-  return keys;
+  const Aws::Auth::AWSCredentials keys = source_ ? source_->GetAWSCredentials() : Aws::Auth::AWSCredentials();
+  const bool are_whole = !keys.GetAWSAccessKeyId().empty() && !keys.GetAWSSecretKey().empty();
+  if (are_whole) needs_keys_ = true;
+  has_failed = !are_whole && needs_keys_;
+  return are_whole ? keys : Aws::Auth::AWSCredentials();
 }
 
 bool S3Keys::FailedThisThread() { return has_failed; }
-
-Aws::Auth::AWSCredentials S3Keys::Fetch() {
-  const auto are_whole = [](const Aws::Auth::AWSCredentials& keys) {
-    return !keys.GetAWSAccessKeyId().empty() && !keys.GetAWSSecretKey().empty();
-  };
-  const AWSCredentialsProvider* const chosen = source_;
-  for (const auto& source : sources_) {
-    if (chosen != nullptr && source.get() != chosen) continue;
-    if (Aws::Auth::AWSCredentials keys = source->GetAWSCredentials(); are_whole(keys)) {
-      source_ = source.get();
-      return keys;
-    }
-  }
-  return {};
-}
 
 }  // namespace nearjoin

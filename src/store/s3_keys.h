@@ -8,8 +8,8 @@
 
 namespace nearjoin {
 
-// Finds a source of keys as the SDK does, and then keeps to it. When a renewal fails, the SDK's own chain
-// goes on to another identity, or to none, and the store denies those.
+// Keeps to one source of keys: the one that the settings name, or else the machine's role. When a source
+// fails, the SDK's own chain goes on to another identity, or to none.
 class S3Keys final : public Aws::Auth::AWSCredentialsProvider {
  public:
   explicit S3Keys(const Aws::Client::ClientConfiguration& config);
@@ -23,11 +23,9 @@ class S3Keys final : public Aws::Auth::AWSCredentialsProvider {
   static bool FailedThisThread();
 
  private:
-  Aws::Auth::AWSCredentials Fetch();
-
-  std::vector<std::shared_ptr<Aws::Auth::AWSCredentialsProvider>> sources_;
+  std::shared_ptr<Aws::Auth::AWSCredentialsProvider> source_;  // Null if there is none that can work.
   bool names_a_source_ = false;
-  std::atomic<Aws::Auth::AWSCredentialsProvider*> source_ = nullptr;
+  std::atomic<bool> needs_keys_ = false;  // So does a machine whose role has once given some.
 };
 
 }  // namespace nearjoin

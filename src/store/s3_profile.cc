@@ -27,24 +27,20 @@ S3Profile::S3Profile(const std::string& name)
                         /*is_config=*/false)),
       config_(Read(Aws::Auth::GetConfigProfileFilename(), /*is_config=*/true)) {}
 
-bool S3Profile::Has(const std::string& setting) const {
-  return credentials_.contains(setting) || config_.contains(setting);
+std::string S3Profile::Get(const std::string& setting) const {
+  const Section& section = credentials_.contains(setting) ? credentials_ : config_;
+  return section.contains(setting) ? section.at(setting) : "";
 }
 
 Aws::Auth::AWSCredentials S3Profile::Keys() const {
-  Section section = credentials_.contains("aws_access_key_id") ? credentials_ : config_;
+  Section section = has_keys_in_credentials() ? credentials_ : config_;
   return {section["aws_access_key_id"], section["aws_secret_access_key"], section["aws_session_token"]};
-}
-
-const char* S3Profile::SettingBeforeKeys() const {
-  if (Has("role_arn")) return "role_arn";
-  return Has("credential_process") && !credentials_.contains("aws_access_key_id") ? "credential_process"
-                                                                                  : nullptr;
 }
 
 S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
   Section own, inherited;
   Section* section = nullptr;
+  bool has_section = false;
   size_t block_indent = std::string::npos;  // Deeper lines belong to a setting that had no value.
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
@@ -54,7 +50,8 @@ S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
     if (absl::ConsumePrefix(&words, "[")) {
       const std::string_view heading = words.substr(0, words.find(']'));
       section = ProfileOf(heading, is_config) == name_ ? &own : heading == "DEFAULT" ? &inherited : nullptr;
-      is_found_ |= section == &own;
+      has_section |= section == &own;
+      if (section == &own) own.clear();  // Of [default] and [profile default], the last one counts.
       block_indent = std::string::npos;
     } else if (const size_t sign = words.find_first_of("=:");
                sign != std::string::npos && section != nullptr && indent <= block_indent) {
@@ -66,7 +63,8 @@ S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
         (*section)[absl::AsciiStrToLower(absl::StripAsciiWhitespace(words.substr(0, sign)))] = value;
     }
   }
-  if (!own.empty()) own.merge(inherited);
+  is_found_ |= has_section;
+  if (has_section) own.merge(inherited);
   return own;
 }
 

@@ -13,11 +13,12 @@ class S3Profile {
  public:
   explicit S3Profile(const std::string& name);
 
-  bool Has(const std::string& setting) const;
+  // Empty if neither file has it. The credentials file comes first.
+  std::string Get(const std::string& setting) const;
+  bool Has(const std::string& setting) const { return !Get(setting).empty(); }
   // Those of the first file that has a key id. They may lack their secret.
   Aws::Auth::AWSCredentials Keys() const;
-  // The name of a setting whose keys come before those, or null.
-  const char* SettingBeforeKeys() const;
+  bool has_keys_in_credentials() const { return credentials_.contains("aws_access_key_id"); }
   // False if a profile was asked for that the files lack.
   bool is_found() const { return is_found_; }
 

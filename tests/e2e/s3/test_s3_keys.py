@@ -109,6 +109,14 @@ def test_such_a_process_comes_before_the_config_files_keys(nearjoin, minio, join
     assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
 
 
+def test_a_process_comes_before_keys_beside_it_and_may_print_warnings(nearjoin, minio, join, tmp_path):
+    env = keys_from_a_process(minio, tmp_path, 0, 0)
+    for file, lines in {"config": OTHER_KEYS, "keys.sh": "echo warning >&2"}.items():
+        (tmp_path / file).write_text((tmp_path / file).read_text() + lines)
+    nearjoin.run(*join, env=env)
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+
+
 def test_a_source_that_stays_away_is_named(nearjoin, minio, bucket, tmp_path):
     env = keys_from_a_process(minio, tmp_path, 1, 10**9)
     refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
@@ -142,11 +150,24 @@ def with_files(minio, tmp_path, another_identity):
         ("", "[default]\n" + KEYS.replace("aws_", "Aws_"), ""),
         ("", "[default]\n" + KEYS.replace("\n", " # Ours\r\n") + "[other]\n" + OTHER_KEYS, ""),
         ("", "[default]\n" + KEYS.replace(" =", ":"), "[default]\ncredential_process = false\n"),
+        ("", "", "[default]\naws_session_token = other\n" + OTHER_KEYS + "[profile default]\n" + KEYS),
+        ("p", "[DEFAULT]\n" + KEYS + "[p]\n", ""),
         ("p", "[p]\n" + KEYS.replace("aws_", "  aws_"), ""),
         ("a b", "[a b]\n" + KEYS, ""),
         ("a b", "", f'[profile "a b"]\n{KEYS}s3 =\n  aws_access_key_id = other\n[profile a]\n{OTHER_KEYS}'),
     ],
-    ids=["colons", "two files", "mixed case", "comments", "a later process", "indented", "a space", "config"],
+    ids=[
+        "colons",
+        "two files",
+        "mixed case",
+        "comments",
+        "a later process",
+        "two defaults",
+        "inherited",
+        "indented",
+        "a space",
+        "config",
+    ],
 )
 def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, profile, credentials, config):
     nearjoin.run(*join, env=with_files(credentials, config) | {"AWS_PROFILE": profile})
@@ -166,6 +187,10 @@ def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, pr
         ({}, "", "[default]\nrole_arn = arn:aws:iam::1:role/night\n"),
         ({}, "[default]\n" + KEYS, "[default]\nrole_arn: arn:aws:iam::1:role/night\n"),
         ({"AWS_CONTAINER_CREDENTIALS_FULL_URI": "nowhere"}, "", ""),
+        ({}, "", "[default]\ncredential_process = false\n" + KEYS),
+        ({}, "[default]\ncredential_process = false\n", "[default]\n" + KEYS),
+        ({}, "[default]\n" + KEYS, "[default]\nsso_role_name = night\n"),
+        ({"AWS_WEB_IDENTITY_TOKEN_FILE": "/no/token"}, "[default]\n" + KEYS, ""),
     ],
     ids=[
         "mistyped",
@@ -178,6 +203,10 @@ def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, pr
         "role",
         "role and keys",
         "container",
+        "process and keys",
+        "the same in two files",
+        "sso and keys",
+        "web identity and keys",
     ],
 )
 def test_nothing_stands_in_for_named_keys(
