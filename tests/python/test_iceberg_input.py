@@ -517,6 +517,7 @@ def test_a_shared_delete_file_is_not_read_anew_for_each_data_file(tmp_path, mini
     with s3_front(minio, count) as env:
         for name, value in env.items():
             monkeypatch.setenv(name, value)
+        table.io.properties["s3.endpoint"] = env["AWS_ENDPOINT_URL"]
         report = nearjoin.join(QUERIES, table, out=f"{minio.new_bucket()}/out").report
     assert report["base_rows"] == len(ROWS) - len(paths) <= len(ROWS) - 20
     assert 0 < len(sizes) < 10 * len(paths)

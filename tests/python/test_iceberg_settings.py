@@ -99,12 +99,19 @@ def test_python_handles_a_jobs_files_under_the_catalogs_profile(lake):
 )
 def test_a_job_that_cannot_have_a_named_identity_is_refused(lake, minio, settings, cause):
     with pytest.raises(nearjoin.UsageError, match=cause):
-        nearjoin.join(QUERIES, lake.table("items", settings), out=f"{minio.new_bucket()}/out")
+        nearjoin.join(QUERIES, lake.table("items", lake.front | settings), out=f"{minio.new_bucket()}/out")
+    assert not lake.seen
+
+
+def test_a_result_goes_to_no_other_server_than_its_catalogs(lake, minio, monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", minio.access_key)
+    with pytest.raises(nearjoin.UsageError, match=f"is at {minio.endpoint}"):
+        nearjoin.join(QUERIES, BASE, out=lake.table("out", NO_KEYS), exclude=f"{minio.new_bucket()}/seen")
     assert not lake.seen
 
 
 def test_the_usual_settings_serve_where_they_name_the_same_profile(lake, minio, monkeypatch):
-    items = lake.table("items", PROFILE)
+    items = lake.table("items", lake.front | PROFILE)
     monkeypatch.delenv("AWS_ACCESS_KEY_ID")
     monkeypatch.setenv("AWS_PROFILE", "lake")
     assert_nearest(nearjoin.join(QUERIES, items, out=f"{minio.new_bucket()}/out"))
@@ -112,11 +119,11 @@ def test_the_usual_settings_serve_where_they_name_the_same_profile(lake, minio, 
 
 
 def test_the_usual_settings_serve_for_keys_that_a_catalog_has_made(lake, minio):
-    items = lake.table("items", {})
+    items = lake.table("items", lake.front)
     with through_rest(items, {}) as loaded:
         loaded.io = items.io
         assert_nearest(nearjoin.join(QUERIES, loaded.scan(), out=f"{minio.new_bucket()}/out"))
-    assert {key for key, _ in signers(lake.seen)} == {"usual"}
+    assert {key for key, _ in signers(each for each in lake.seen if "metadata" not in each.path)} == {"usual"}
 
 
 @pytest.mark.parametrize(

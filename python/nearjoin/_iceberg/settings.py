@@ -117,16 +117,18 @@ def _identity(properties: Mapping[str, str]) -> dict[str, str]:
 def _require_usual_settings_serve(table: Any) -> None:
     variables = _variables(table.io.properties)
     cause = "but the job's other tables have other settings for S3"
-    if ENDPOINT in variables and not run(["s3-settings"], {})["endpoint"]:
+    own = variables.get(ENDPOINT, "").rstrip("/")
+    if own and own != run(["s3-settings"], {})["endpoint"].rstrip("/"):
         raise UsageError(
-            f"an Iceberg table is at {variables[ENDPOINT]}, {cause}",
-            "set AWS_ENDPOINT_URL, and keys that reach them all",
+            f"an Iceberg table is at {own}, {cause}",
+            f"if that server has them all, set {ENDPOINT} to just that URL; otherwise {COPY_HINT}",
         )
     if key_id := variables.get(KEY_ID):
         is_usual = _has_vended_keys(table) or key_id == s3_settings().get("access_key")
     else:
         usual = next(filter(None, map(os.environ.get, reversed(PROFILES))), "default")
-        is_usual = PROFILE not in variables or (variables[PROFILE] == usual and not os.environ.get(KEY_ID))
+        is_overruled = any(map(os.environ.get, (KEY_ID, WEB_IDENTITY[0])))
+        is_usual = PROFILE not in variables or (variables[PROFILE] == usual and not is_overruled)
     if not is_usual:
         raise UsageError(
             f"an Iceberg table's catalog names its own {'keys' if key_id else 'profile'}, {cause}",
