@@ -33,11 +33,14 @@ def with_null_integers(values: Any, matrix: np.ndarray) -> pa.Array | None:
     return pa.FixedSizeListArray.from_arrays(flat, matrix.shape[1])
 
 
-def refuse_promoted_integers(rows: Iterable[Any]) -> None:
-    """For packed vectors that have become floats. Zeros mean the same either way."""
-    if any(_is_of_integers(row) and np.asarray(row).any() for row in rows):
+def refuse_promoted_integers(rows: Iterable[Any], vector_type: str | None) -> None:
+    """For vectors that have become floats, but may be packed. Zeros mean the same either way."""
+    if vector_type not in (None, "bfloat16", "bits"):
+        return
+    may_be_packed = _is_of_integers if vector_type else _is_of_16_bit_integers
+    if any(may_be_packed(row) and np.asarray(row).any() for row in rows):
         raise ValueError(
-            "it has rows of integers beside rows of floats, so its vector_type could apply or not",
+            "it has rows of integers beside rows of floats, so a vector_type could apply or not",
             "give all rows one type, as numpy.ma.masked_all(dims, dtype) does for a missing one",
         )
 
@@ -46,6 +49,13 @@ def _is_of_integers(row: Any) -> bool:
     if isinstance(row, list | tuple):
         return all(map(_is_of_integers, row))
     return np.asarray(row).dtype.kind in "iu"
+
+
+def _is_of_16_bit_integers(row: Any) -> bool:
+    if isinstance(row, list | tuple):
+        return bool(row) and _is_of_16_bit_integers(row[0])
+    kind = getattr(row, "dtype", None)
+    return kind is not None and getattr(kind, "kind", "i") != "f" and str(kind).endswith("int16")
 
 
 def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
@@ -60,8 +70,8 @@ def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     if vectors := _vector_slicer(cells):
         return vectors
     forms = set(_numpy_forms(cells))
-    if any(is_masked for is_masked, _ in forms):
-        return slicer(_replaced(column, _without_mask))
+    if any(misleads for misleads, _ in forms):
+        return slicer(_replaced(column, lambda values: [] if _is_untyped(values) else _without_mask(values)))
     whole = _whole(column)
     dtypes = {dtype for _, dtype in forms}
     # Arrow cuts half floats and long doubles to integers if it meets one integer among them.
@@ -103,10 +113,15 @@ def _is_numpy(cell: Any) -> bool:
     return isinstance(cell, np.ndarray | np.generic) and cell.dtype != object
 
 
+def _is_untyped(values: Any) -> bool:
+    """NumPy makes floats of an empty list, and Arrow would then make floats of the whole column."""
+    return bool(values.shape == (0,) and values.dtype.kind == "f")
+
+
 def _numpy_forms(cell: Any) -> Iterator[tuple[bool, np.dtype]]:
-    """Whether each of NumPy's values, at any depth, has a mask, and its type. Plain numbers may be missed."""
+    """Whether each of NumPy's values, at any depth, would mislead Arrow, and its type. It may miss numbers."""
     if _is_numpy(cell) or isinstance(cell, np.ma.MaskedArray):
-        yield isinstance(cell, np.ma.MaskedArray), cell.dtype
+        yield isinstance(cell, np.ma.MaskedArray) or _is_untyped(cell), cell.dtype
     elif isinstance(cell, dict):
         yield from _numpy_forms(cell.values())
     elif isinstance(cell, (*SEQUENCES, np.ndarray)) and not set(map(type, cell)) <= PLAIN_TYPES:

@@ -32,9 +32,7 @@ def is_wide(table: Any) -> bool:
 def refuse_labels(table: Any, name: str) -> None:
     """As a matrix, another library's table would have its ids scored as a dim, or replaced by row numbers."""
     if isinstance(table, list | tuple):
-        row: Any = table[0] if table else ()
-        labels = row.index if is_pandas(row) else getattr(row, "_fields", getattr(row, "__fields__", ()))
-        has_labels = any(NAME_OF_AN_ID.fullmatch(str(label)) for label in labels)
+        has_labels = any(map(_has_names, table))
     else:
         found = (getattr(table, attribute, None) for attribute in LABELS)
         has_labels = any(_are_labels(each) for each in found)
@@ -43,6 +41,12 @@ def refuse_labels(table: Any, name: str) -> None:
             f"{name} has labelled columns or rows, which nearjoin cannot read from a {type(table).__name__}",
             f"pass it as a pandas frame or an Arrow table, or numpy.asarray({name}) if every column is a dim",
         )
+
+
+def _has_names(row: Any) -> bool:
+    if is_pandas(row):
+        return not _is_numbered(row.index)
+    return isinstance(row, tuple) and (hasattr(row, "_fields") or hasattr(row, "__fields__"))
 
 
 def _are_labels(found: object) -> bool:
@@ -100,12 +104,14 @@ def read_frame(
     )
 
 
-def refuse_promoted_columns(frame: Any, schema: pa.Schema, vector_column: str) -> None:
+def refuse_promoted_columns(
+    frame: Any, schema: pa.Schema, vector_column: str, vector_type: str | None
+) -> None:
     """`schema` is that of the frame's copy. Without `vector_column`, any column may hold the vectors."""
     columns = {str(name): cells for name, cells in frame.items()} if frame.ndim == 2 else {"vector": frame}
     fields = list(schema)
     for field in fields:
-        if pa.types.is_struct(field.type) and vector_column.startswith(field.name + "."):
+        if pa.types.is_struct(field.type) and vector_column.lower().startswith(field.name.lower() + "."):
             for inner, flat in zip(field.type, field.flatten(), strict=True):
                 cells = [
                     cell.get(inner.name) for cell in columns.get(field.name, ()) if isinstance(cell, dict)
@@ -115,7 +121,7 @@ def refuse_promoted_columns(frame: Any, schema: pa.Schema, vector_column: str) -
     for field in fields:
         is_candidate = field.name == vector_column or vector_column not in columns
         if is_candidate and pa.types.is_list(field.type) and not has_integers(field.type):
-            refuse_promoted_integers(columns.get(field.name, ()))
+            refuse_promoted_integers(columns.get(field.name, ()), vector_type)
 
 
 def in_pieces(frame: Any, only: Collection[str]) -> Iterator[pa.Table]:

@@ -259,22 +259,18 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         )
     if arguments.get("vector_type") and (vectors := with_null_integers(table, matrix)) is not None:
         return iter([pa.table({"vector": vectors})])
-    if _may_pack_lists(arguments) and matrix.dtype.kind == "f" and isinstance(table, list | tuple):
-        refuse_promoted_integers(table)
+    if matrix.dtype.kind == "f" and isinstance(table, list | tuple):
+        refuse_promoted_integers(table, arguments.get("vector_type"))
     return matrix
-
-
-def _may_pack_lists(arguments: Mapping[str, Any]) -> bool:
-    return arguments.get("vector_type") in ("bfloat16", "bits")
 
 
 def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.ndarray:
     rows = read_frame(arguments[name], name, *_id_rule(arguments, name), _column_options(arguments))
-    if isinstance(rows, np.ndarray) or not _may_pack_lists(arguments):
+    if isinstance(rows, np.ndarray):
         return rows
     first = next(rows)
     column = arguments.get(PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
-    refuse_promoted_columns(arguments[name], first.schema, column)
+    refuse_promoted_columns(arguments[name], first.schema, column, arguments.get("vector_type"))
     return itertools.chain([first], rows)
 
 

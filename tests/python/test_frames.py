@@ -122,8 +122,8 @@ class LabelledMatrix(SimpleNamespace):
         LabelledMatrix(columns=wide(BASE).columns, index=wide(BASE).index),
         LabelledMatrix(colnames=list(wide(BASE))),
         LabelledMatrix(indexes={"id": range(7, 7 + len(BASE))}),
-        list(wide(BASE[:, 1:]).itertuples()),
-        [row for _, row in wide(BASE[:, 1:]).assign(id=range(len(BASE))).iterrows()],
+        list(wide(BASE).itertuples(index=False)),
+        [*map(pd.Series, BASE[:-1]), pd.Series(BASE[-1])[::-1]],
     ],
     ids=["as Dask's", "as Astropy's", "as xarray's", "named tuples", "series"],
 )
@@ -132,8 +132,8 @@ def test_labels_are_never_dropped_for_a_matrix(base):
         nearjoin.join(QUERIES, base)
 
 
-def test_a_matrix_without_ids_among_its_labels_is_read():
-    for base in LabelledMatrix(indexes={}), list(wide(BASE).itertuples(index=False)):
+def test_a_matrix_without_labels_is_read():
+    for base in LabelledMatrix(indexes={}), list(map(pd.Series, BASE)):
         assert_nearest(nearjoin.join(QUERIES, base))
 
 
@@ -144,3 +144,11 @@ def test_sparse_columns_are_read():
         assert_nearest(nearjoin.join(QUERIES, each), base=base)
     ids = pd.arrays.SparseArray(np.arange(len(BASE)))
     assert_nearest(nearjoin.join(QUERIES, pd.DataFrame({"id": ids, "vector": list(BASE)})))
+
+
+@pytest.mark.parametrize("form", [list, np.array])
+def test_an_empty_array_makes_no_floats_of_a_column_of_ids(form):
+    seen = pd.Series([np.array([]), form([2**60 + 1])], dtype=object)
+    queries = pd.DataFrame({"id": [0, 1], "vector": list(QUERIES[:2]), "seen": seen})
+    found = nearjoin.join(queries, BASE, 1, query_columns="seen").to_arrow().sort_by("query_id")
+    assert found["query_seen"].to_pylist() == [[], [2**60 + 1]]

@@ -361,6 +361,24 @@ def test_a_row_of_floats_makes_no_numbers_of_bfloat16(form):
     assert nearjoin.join(form([*QUERIES.tolist(), [0] * dims]), halves, vector_type="bfloat16")
 
 
+@pytest.mark.parametrize(
+    ("form", "options"),
+    [
+        (list, {}),
+        (pd.Series, {}),
+        (
+            lambda rows: pd.DataFrame({"m": [{"e": row} for row in rows]}),
+            {"base_vector_column": "M.e", "vector_type": "bfloat16"},
+        ),
+    ],
+    ids=["no type", "no type in pandas", "a field in another case"],
+)
+def test_a_row_of_floats_does_not_hide_16_bit_integers(form, options):
+    rows = [*(BASE.view(np.uint32) >> 16).astype(np.uint16), np.ones(BASE.shape[1])]
+    with pytest.raises(nearjoin.InputError, match="rows of integers beside rows of floats"):
+        nearjoin.join(QUERIES, form(rows), **options)
+
+
 @pytest.mark.parametrize("form", [list, pd.Series])
 def test_whole_numbers_beside_floats_are_numbers_if_no_list_is_packed(form):
     base = pa.array([row.tobytes() for row in np.eye(2, dtype=np.float32)])
