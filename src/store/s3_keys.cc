@@ -78,12 +78,13 @@ std::optional<Source> NamedSource(const std::vector<Source>& of_sdk) {
   const std::string name = Aws::Auth::GetConfigProfileName();
   const S3Profile profile(name);
   if (!profile.is_found()) return Source();
-  if (profile.Has("source_profile") || profile.Has("credential_source")) {
-    // If the SDK overlooks the role, it takes the profile's other keys for it.
+  const bool has_source = profile.Has("source_profile") || profile.Has("credential_source");
+  if (has_source && profile.Has("role_arn")) {
+    // If the SDK overlooks the role, it takes any other keys of the profile for it.
     const bool sees_role = !Aws::Config::GetCachedCredentialsProfile(name).GetValue("role_arn").empty() ||
                            !Aws::Config::GetCachedConfigValue(name, "role_arn").empty();
-    if (sees_role) return Among<Aws::Auth::ProfileCredentialsProvider>(of_sdk);
-    if (profile.Has("role_arn")) return Source();
+    const bool has_others = profile.has_keys() || profile.Has("credential_process");
+    return sees_role || !has_others ? Among<Aws::Auth::ProfileCredentialsProvider>(of_sdk) : nullptr;
   }
   if (IsSet("AWS_WEB_IDENTITY_TOKEN_FILE") || profile.Has("web_identity_token_file") ||
       profile.Has("role_arn"))
@@ -93,10 +94,10 @@ std::optional<Source> NamedSource(const std::vector<Source>& of_sdk) {
   if (profile.has_keys_in_credentials()) return PlainKeys(name);
   if (profile.Has("login_session")) return Among<Aws::Auth::LoginCredentialsProvider>(of_sdk);
   if (profile.Has("credential_process")) return ProcessKeys(profile.Get("credential_process"));
-  if (profile.Has("aws_access_key_id")) return PlainKeys(name);
+  if (profile.has_keys()) return PlainKeys(name);
   if (IsSet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") || IsSet("AWS_CONTAINER_CREDENTIALS_FULL_URI"))
     return Among<Aws::Auth::GeneralHTTPCredentialsProvider>(of_sdk);
-  if (profile.Has("source_profile") || profile.Has("credential_source")) return Source();
+  if (has_source) return Source();
   return std::nullopt;
 }
 

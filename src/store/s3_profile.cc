@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <aws/core/auth/AWSCredentialsProvider.h>
+#include <aws/core/platform/FileSystem.h>
 
 #include <fstream>
 
@@ -42,7 +43,8 @@ S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
   Section* section = nullptr;
   bool has_section = false;
   size_t block_indent = std::string::npos;  // Deeper lines belong to a setting that had no value.
-  std::ifstream file(path);
+  std::ifstream file(path.starts_with("~/") ? Aws::FileSystem::GetHomeDirectory() + path.substr(2) : path);
+  has_lost_file_ |= !file && path.find('$') != std::string::npos;
   for (std::string line; std::getline(file, line);) {
     std::string_view words = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
     if (words.empty() || words[0] == '#' || words[0] == ';') continue;
@@ -59,7 +61,6 @@ S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
       for (const char* comment : {" #", " ;", "\t#", "\t;"})  // The SDK allows these after a value.
         value = absl::StripAsciiWhitespace(value.substr(0, value.find(comment)));
       block_indent = value.empty() ? indent : std::string::npos;
-      if (!value.empty())
         (*section)[absl::AsciiStrToLower(absl::StripAsciiWhitespace(words.substr(0, sign)))] = value;
     }
   }

@@ -19,16 +19,18 @@ class S3Profile {
   // Those of the first file that has a key id. They may lack their secret.
   Aws::Auth::AWSCredentials Keys() const;
   bool has_keys_in_credentials() const { return credentials_.contains("aws_access_key_id"); }
-  // False if a profile was asked for that the files lack.
-  bool is_found() const { return is_found_; }
+  bool has_keys() const { return has_keys_in_credentials() || config_.contains("aws_access_key_id"); }
+  // False if a profile was asked for that the files lack, or a file's path cannot be expanded.
+  bool is_found() const { return is_found_ && !has_lost_file_; }
 
  private:
-  using Section = std::map<std::string, std::string>;  // By names in lower case. No value is empty.
+  using Section = std::map<std::string, std::string>;  // By names in lower case.
 
   Section Read(const std::string& path, bool is_config);
 
   const std::string name_;
   bool is_found_ = name_ == "default";
+  bool has_lost_file_ = false;
   const Section credentials_;
   const Section config_;
 };

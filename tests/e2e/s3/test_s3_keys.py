@@ -191,6 +191,8 @@ def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, pr
         ({}, "[default]\ncredential_process = false\n", "[default]\n" + KEYS),
         ({}, "[default]\n" + KEYS, "[default]\nsso_role_name = night\n"),
         ({"AWS_WEB_IDENTITY_TOKEN_FILE": "/no/token"}, "[default]\n" + KEYS, ""),
+        ({}, "[default]\naws_access_key_id =\naws_secret_access_key =\n", ""),
+        ({"AWS_SHARED_CREDENTIALS_FILE": "$HOME/keys"}, "", ""),
     ],
     ids=[
         "mistyped",
@@ -206,7 +208,7 @@ def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, pr
         "process and keys",
         "the same in two files",
         "sso and keys",
-        "web identity and keys",
+        "web identity and keys", "blank keys", "a variable in the path",
     ],
 )
 def test_nothing_stands_in_for_named_keys(
@@ -219,6 +221,12 @@ def test_nothing_stands_in_for_named_keys(
         refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
     assert "AWS_PROFILE" in refusal
     assert not sent
+
+
+def test_a_files_path_may_begin_with_a_tilde(nearjoin, join, with_files):
+    name = "AWS_SHARED_CREDENTIALS_FILE"
+    nearjoin.run(*join, env=with_files("[default]\n" + KEYS) | {name: f"~/{name}"})
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
 
 
 def test_with_no_source_only_a_public_bucket_is_read(nearjoin, minio, bucket, join):
