@@ -119,7 +119,7 @@ def _is_untyped(values: Any) -> bool:
 
 
 def _numpy_forms(cell: Any) -> Iterator[tuple[bool, np.dtype]]:
-    """Whether each of NumPy's values, at any depth, would mislead Arrow, and its type. It may miss numbers."""
+    """Whether each NumPy value, at any depth, would mislead Arrow, and its type. It may miss numbers."""
     if _is_numpy(cell) or isinstance(cell, np.ma.MaskedArray):
         yield isinstance(cell, np.ma.MaskedArray) or _is_untyped(cell), cell.dtype
     elif isinstance(cell, dict):

@@ -61,7 +61,7 @@ S3Profile::Section S3Profile::Read(const std::string& path, bool is_config) {
       for (const char* comment : {" #", " ;", "\t#", "\t;"})  // The SDK allows these after a value.
         value = absl::StripAsciiWhitespace(value.substr(0, value.find(comment)));
       block_indent = value.empty() ? indent : std::string::npos;
-        (*section)[absl::AsciiStrToLower(absl::StripAsciiWhitespace(words.substr(0, sign)))] = value;
+      (*section)[absl::AsciiStrToLower(absl::StripAsciiWhitespace(words.substr(0, sign)))] = value;
     }
   }
   is_found_ |= has_section;

@@ -208,7 +208,9 @@ def test_keys_are_read_as_the_aws_tools_read_them(nearjoin, join, with_files, pr
         "process and keys",
         "the same in two files",
         "sso and keys",
-        "web identity and keys", "blank keys", "a variable in the path",
+        "web identity and keys",
+        "blank keys",
+        "a variable in the path",
     ],
 )
 def test_nothing_stands_in_for_named_keys(
