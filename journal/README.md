@@ -47,6 +47,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: shadows of centroids, and the price of a cache line](approx-shadows.md)
 - [APPROX: spilling on clusters, and a check of every cell](approx-checked.md)
 - [APPROX: when matches are rare](approx-rare-matches.md)
+- [APPROX: never missing a copy](approx-copies.md)
 
 ## Indexes
 
@@ -67,6 +68,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Iceberg as an output: the job offers, and the client commits](iceberg-output.md)
 - [An output over many nights, and checks in parts](many-nights.md)
 - [Vectors as they are stored](packed-vectors.md) (`--vector-type`)
+- [Fields of structs, and IN a list](fields-and-lists.md)
+- [One table of marks for managed folders](managed-folders.md)
 - [Checksums: a chain from the footer to each page](checksums.md)
 - [What proves each deletion and each ending](deletions-and-endings.md)
 - [What the checks cost](cost-of-the-checks.md)
@@ -81,6 +84,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Where Amazon's S3 differs from MinIO](amazon-s3.md)
 - [Every call to the store ends](store-deadline.md)
 - [One slow shard: wait for it, and ask nothing twice](slow-shard.md)
+- [One identity for a job](one-identity.md) (who signs its requests, and one list of passing faults)
 
 ## Python and other schedulers
 
