@@ -9,27 +9,16 @@
 #include "job/ledger.h"
 #include "sim/cast.h"
 #include "sim/oracle.h"
+#include "sim/output_history.h"
 
 namespace nearjoin::sim {
 namespace {
-
-// A task that is on this many workers as they die is taken to be the cause.
-constexpr int kCrashesThatFailAJob = 10;
 
 std::string FirstDifference(const std::vector<Match>& found, const std::vector<Match>& wanted) {
   const auto [got, want] = std::ranges::mismatch(found, wanted);
   return std::format("{} rows for {}, and {} in place of {}", found.size(), wanted.size(),
                      got == found.end() ? "nothing" : got->ToString(),
                      want == wanted.end() ? "nothing" : want->ToString());
-}
-
-// The job that an entry withdraws. Such an entry has no other action, so it changes no rows.
-std::optional<std::string> WithdrawnJob(const std::string& entry) {
-  auto action = nlohmann::json::parse(entry, nullptr, false);
-  if (!action.is_object() || action.size() != 1 || action["commitInfo"]["operation"] != "WITHDRAW")
-    return std::nullopt;
-  const std::string run_id = action["commitInfo"]["operationParameters"]["job"];
-  return run_id.substr(0, run_id.rfind('-'));
 }
 
 }  // namespace
@@ -64,7 +53,7 @@ void Auditor::ExpectAnything(const Job& job) {
 void Auditor::NoteSubmit(const std::string& job_id) {
   Record& job = jobs_.at(job_id);
   if (std::exchange(job.submitted, true)) return;
-  job.crashes_before = worker_crashes_;
+  job.crashes_before = worker_crashes();
   for (const auto& [other_id, other] : jobs_) {
     if (other.accepted) job.earlier.insert(other_id);
   }
@@ -126,8 +115,8 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   std::set<std::string> changed_partitions;
   bool removes_rows = false;
   const std::string entry = world_.store.Get(entry_url).value();
-  if (const auto withdrawn = WithdrawnJob(entry)) {
-    Record& job = jobs_.at(*withdrawn);
+  if (const auto withdrawn = VoidedRun(entry)) {
+    Record& job = jobs_.at(JobOfRunId(*withdrawn));
     if (job.out != out) world_.Fail(std::format("{} is withdrawn from another's output", *withdrawn));
     if (job.version) world_.Fail(std::format("{} is withdrawn after it was published", *withdrawn));
     if (std::exchange(job.withdrawn, true)) world_.Fail(std::format("{} is withdrawn twice", *withdrawn));
@@ -258,8 +247,7 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
       return failure.message().find("/in/") != std::string::npos &&
              (job.answers.size() != 1 || !job.answers.front());
     case ErrorKind::kUnavailable:
-      return failure.message().find("workers died while") != std::string::npos &&
-             worker_crashes_ - job.crashes_before >= kCrashesThatFailAJob;
+      return BlamesCrashes(failure, job.crashes_before);
     default:
       return false;
   }

@@ -8,16 +8,13 @@
 #include <vector>
 
 #include "plan/plan.pb.h"
+#include "sim/judge.h"
 #include "sim/workload.h"
 #include "sim/world.h"
 
 namespace nearjoin::sim {
 
-inline constexpr const char* kStateUrl = "/state";
-inline constexpr const char* kInputsUrl = "/in";
-inline constexpr const char* kOutputsUrl = "/out";
-
-class Auditor {
+class Auditor final : public Judge {
  public:
   using Answer = std::optional<std::vector<Match>>;  // Nothing: the job must fail on its input.
 
@@ -26,16 +23,15 @@ class Auditor {
   // Called again if an input is overwritten: the job may then give either answer, or fail.
   void Expect(const Job& job, Answer answer);
   void ExpectAnything(const Job& job);
-  void NoteSubmit(const std::string& job_id);
+  void NoteSubmit(const std::string& job_id) override;
   // The one is submitted before the other, though it may not have been acknowledged by then.
   void NoteOrder(const std::string& earlier, const std::string& later) {
     jobs_.at(later).earlier.insert(earlier);
   }
-  void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
+  void NoteCancel(const std::string& job_id) override { jobs_.at(job_id).cancel_sent = true; }
   // A new job may be refused because it does not fit.
   void AllowMisfits(bool allows) { allows_misfits_ = allows; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
-  void NoteWorkerCrash() { ++worker_crashes_; }
   // A job that is not yet accepted may be refused by a coordinator for which `excuse` holds at that time.
   using RefusalExcuse = std::function<bool(const Address&, const std::string& job_id, const Failure&)>;
   void AllowRefusals(RefusalExcuse excuse) { refusal_excuses_.push_back(std::move(excuse)); }
@@ -45,12 +41,11 @@ class Auditor {
     std::function<bool(const JobStatus&)> is_cause;
   };
   void AllowFailures(FailureExcuse excuse) { failure_excuses_.push_back(std::move(excuse)); }
-  // `was_accepted` says whether the job had been acknowledged when the request was sent.
-  void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted);
+  void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted) override;
 
-  double TrueSeconds() const { return world_.timeline.now(); }
+  double TrueSeconds() const override { return world_.timeline.now(); }
 
-  bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }
+  bool Accepted(const std::string& job_id) const override { return jobs_.at(job_id).accepted; }
   // Its rows, sorted, once readers could see them.
   const Answer& Published(const std::string& job_id) const { return jobs_.at(job_id).published; }
   // The jobs that have neither been refused nor left an ending in the store.
@@ -112,7 +107,6 @@ class Auditor {
   std::map<std::string, Output> outputs_;
   std::vector<RefusalExcuse> refusal_excuses_;
   std::vector<FailureExcuse> failure_excuses_;
-  int worker_crashes_ = 0;
   bool allows_misfits_ = false;
   bool replaced_files_stay_ = true;
 };

@@ -17,6 +17,7 @@ class Janitor : public Node {
     std::vector<std::string> outputs;
     int64_t retention_ms = 0;
     double pause_seconds = 0;
+    bool may_be_refused = false;  // The output may vanish under it.
   };
 
   Janitor(Runtime& runtime, Chores chores) : runtime_(runtime), chores_(std::move(chores)) {}
@@ -29,7 +30,7 @@ class Janitor : public Node {
             one_call_at_a_time);
     };
     runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
-      const bool is_passing = !error || error->kind() == ErrorKind::kUnavailable ||
+      const bool is_passing = !error || (chores_.may_be_refused && error->kind() != ErrorKind::kInternal) || error->kind() == ErrorKind::kUnavailable ||
                               std::string_view(error->what()).ends_with("Read-only file system");
       if (!is_passing) throw Error(*error);
       runtime_.After(chores_.pause_seconds, [this] { Start(); });

@@ -6,21 +6,24 @@
 #include <iostream>
 
 #include "base/pool.h"
+#include "sim/endings.h"
 #include "sim/scale.h"
 #include "sim/scenario.h"
 
 namespace nearjoin::sim {
 namespace {
 
-int Replay(uint64_t seed, std::optional<Hazard> only) {
+using Run = std::function<Verdict(uint64_t seed, std::ostream* trace)>;
+
+int Replay(uint64_t seed, const Run& run) {
   spdlog::set_pattern("          log: %v");
-  const Verdict verdict = RunSeed(seed, &std::cout, only);
+  const Verdict verdict = run(seed, &std::cout);
   std::cout << std::format("seed {}: {}\n", seed, verdict.failure.empty() ? "passes" : verdict.failure);
   return verdict.failure.empty() ? 0 : 1;
 }
 
-int Search(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {
-  const Tally tally = RunSeeds(first, count, enough_failures, only);
+int Search(uint64_t first, uint64_t count, size_t enough_failures, const Run& run) {
+  const Tally tally = RunSeeds(first, count, enough_failures, [&](uint64_t seed) { return run(seed, nullptr); });
   for (const auto& [seed, failure] : tally.failures)
     std::cout << std::format("seed {} fails {}\n", seed, failure);
   for (const auto& [ending, jobs] : tally.endings) std::cout << std::format("{:>9} {}\n", jobs, ending);
@@ -103,12 +106,14 @@ int main(int argc, char** argv) {
   std::map<std::string, Hazard> hazards;
   for (const auto& [hazard, name] : HazardNames()) hazards[name] = hazard;
   std::optional<Hazard> only;
+  bool of_endings = false;
   for (CLI::App* command : {search, replay}) {
+    CLI::Option* endings = command->add_flag("--endings", of_endings, "Small worlds whose output and records are restored, moved or lost");
     command
         ->add_option_function<std::string>(
             "--hazard", [&](const std::string& name) { only = hazards.at(name); },
             "Give each seed this hazard, and no other")
-        ->check(CLI::IsMember(hazards));
+        ->check(CLI::IsMember(hazards))->excludes(endings);
   }
 
   // These are the limits of the real machines that README.md describes.
@@ -151,5 +156,8 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   if (!*replay) spdlog::set_level(spdlog::level::off);
   if (*measure) return Measure(scale, trial);
-  return *search ? Search(seed, count, enough_failures, only) : Replay(seed, only);
+  const Run run = [&](uint64_t each, std::ostream* trace) {
+    return of_endings ? RunEndingsSeed(each, trace) : RunSeed(each, trace, only);
+  };
+  return *search ? Search(seed, count, enough_failures, run) : Replay(seed, run);
 }

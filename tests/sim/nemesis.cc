@@ -17,10 +17,10 @@ std::string Join(const std::set<Address>& addresses) {
 
 }  // namespace
 
-Nemesis::Nemesis(World& world, Auditor& auditor, Cast cast)
+Nemesis::Nemesis(World& world, Judge& judge, Cast cast)
     : world_(world),
       dice_(world.dice),
-      auditor_(auditor),
+      judge_(judge),
       cast_(std::move(cast)),
       nodes_(cast_.workers),
       fair_weather_(world.weather),
@@ -113,7 +113,7 @@ std::set<Address> Nemesis::Everyone() const {
 
 Nemesis::Undo Nemesis::Crash(const Address& node) {
   if (world_.at(node).process != nullptr && std::ranges::count(cast_.workers, node) > 0) {
-    auditor_.NoteWorkerCrash();
+    judge_.NoteWorkerCrash();
   }
   world_.Crash(node, dice_.Chance(0.5) ? World::Death::kKilled : World::Death::kSilent);
   return [this, node] { world_.Start(node); };

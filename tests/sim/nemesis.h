@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "sim/auditor.h"
+#include "sim/judge.h"
 #include "sim/cast.h"
 #include "sim/world.h"
 
@@ -14,7 +14,7 @@ namespace nearjoin::sim {
 class Nemesis {
  public:
   // Each run has only some kinds of fault, since with all at once the rarer states are never reached.
-  Nemesis(World& world, Auditor& auditor, Cast cast);
+  Nemesis(World& world, Judge& judge, Cast cast);
 
   // Leaves up to a quarter of the workers, and up to all but one coordinator, bad or broken for good.
   void HealCore();
@@ -42,7 +42,7 @@ class Nemesis {
 
   World& world_;
   Dice& dice_;
-  Auditor& auditor_;
+  Judge& judge_;
   Cast cast_;
   std::vector<Address> nodes_;
   Weather fair_weather_;

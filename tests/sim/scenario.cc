@@ -95,10 +95,10 @@ class Scenario {
 
   Verdict Run() {
     Verdict verdict;
-    Await(storm_seconds_, [] { return false; });
+    world_.Await(storm_seconds_, [] { return false; });
     if (nemesis_) nemesis_->HealCore();
     const double waited_before = world_.WaitedSeconds();
-    Await(kRecoverySeconds, [&] {
+    world_.Await(kRecoverySeconds, [&] {
       verdict.waiting_seconds = world_.WaitedSeconds() - waited_before;
       return verdict.waiting_seconds > kWaitingSeconds || auditor_.Unfinished().empty();
     });
@@ -106,13 +106,13 @@ class Scenario {
       world_.Fail("a healthy core does not finish " + absl::StrJoin(auditor_.Unfinished(), ", "));
     }
 
-    Await(kQuietSeconds, [&] { return users_.size() == cast_.clients.size(); });
+    world_.Await(kQuietSeconds, [&] { return users_.size() == cast_.clients.size(); });
     for (User* user : users_) user->AskAgain();
-    if (!Await(kAnswerSeconds, [&] { return std::ranges::all_of(users_, &User::satisfied); })) {
+    if (!world_.Await(kAnswerSeconds, [&] { return std::ranges::all_of(users_, &User::satisfied); })) {
       world_.Fail("a client never hears how its job ended");
     }
-    Await(kQuietSeconds, [] { return false; });
-    Await(kWaitingSeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
+    world_.Await(kQuietSeconds, [] { return false; });
+    world_.Await(kWaitingSeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
     auditor_.CheckNothingIsLeft();
     verdict.failure = world_.failure();
     for (const Hazard hazard : hazards_) {
@@ -126,18 +126,6 @@ class Scenario {
   }
 
  private:
-  // Returns false if the time runs out.
-  bool Await(double seconds, const std::function<bool()>& done) {
-    constexpr double kStep = 0.25;
-    const double deadline = world_.timeline.now() + seconds;
-    while (world_.failure().empty() && !done()) {
-      if (world_.timeline.now() >= deadline) return false;
-      world_.timeline.RunUntil(std::min(deadline, world_.timeline.now() + kStep),
-                               [&] { return !world_.failure().empty(); });
-    }
-    return true;
-  }
-
   void AddMachine(Machine machine, double start_seconds) {
     machine.clock_rate = dice_.Real(0.95, 1.05);
     machine.clock_skew = dice_.Chance(0.5) ? dice_.Real(-3600, 3600) : 0;
@@ -461,13 +449,8 @@ void SayLastWords(int signal) {
 }  // namespace
 
 Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) {
-  last_words = std::format("seed {} crashed\n", seed);
-  try {
-    if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
-    return Scenario(seed, trace, only).Run();
-  } catch (const std::exception& exception) {
-    return {.failure = exception.what()};
-  }
+  if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
+  return Scenario(seed, trace, only).Run();
 }
 
 Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {
@@ -478,12 +461,22 @@ Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {
 }
 
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {
+  return RunSeeds(first, count, enough_failures, [only](uint64_t seed) { return RunSeed(seed, nullptr, only); });
+}
+
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, const std::function<Verdict(uint64_t)>& run) {
   for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) std::signal(signal, SayLastWords);
   Tally tally;
   std::mutex mutex;
   Pool(std::thread::hardware_concurrency()).ParallelFor(count, [&](size_t index) {
     if (const std::lock_guard lock(mutex); tally.failures.size() >= enough_failures) return;
-    const Verdict verdict = RunSeed(first + index, nullptr, only);
+    last_words = std::format("seed {} crashed\n", first + index);
+    Verdict verdict;
+    try {
+      verdict = run(first + index);
+    } catch (const std::exception& exception) {
+      verdict.failure = exception.what();
+    }
     const std::lock_guard lock(mutex);
     if (!verdict.failure.empty()) {
       tally.failures[first + index] = verdict.failure;

@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "cluster/timeouts.h"
+#include "sim/endings.h"
 #include "sim/forced_work.h"
 #include "sim/scale.h"
 #include "sim/scenario.h"
@@ -27,6 +28,19 @@ TEST_F(Simulator, NoSeedBreaksAPromise) {
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
   for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
+  }
+}
+
+TEST_F(Simulator, NoRestoreMoveOrLostMountBreaksAPromise) {
+  constexpr uint64_t kSeeds = 1500;
+  Tally tally = RunSeeds(0, kSeeds, 5, [](uint64_t seed) { return RunEndingsSeed(seed); });
+  ASSERT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED --endings";
+  for (const char* situation :
+       {"COMMITTED", "CANCELLED", "FAILED", "SUPERSEDED", "UNKNOWN", "ENDED_BY_A_WITNESS", "DRAFTED_ON_A_BARE_MOUNT",
+        "HIDDEN_DURING_A_COMMIT", "CANCEL_WHILE_HIDDEN", "CLEANED_WHILE_HIDDEN", "RESTORED_TO_BEFORE_COMMITTED",
+        "RESTORED_TO_BEFORE_CANCELLED", "CANCEL_AFTER_A_RESTORE_WHILE_HIDDEN", "CLEANED_AFTER_A_RESTORE",
+        "PUBLISHED_AFTER_A_RESTORE"}) {
+    EXPECT_GE(tally.endings[situation], kSeeds / 150) << "too few seeds reach " << situation;
   }
 }
 
@@ -54,6 +68,7 @@ TEST_F(Simulator, ASeedReplaysExactly) {
     EXPECT_TRUE(first.view() == second.view()) << seed;
     EXPECT_EQ(RunSeed(seed).digest, digest) << "tracing changes seed " << seed;
     EXPECT_NE(RunSeed(seed + 1).digest, digest);
+    EXPECT_EQ(RunEndingsSeed(seed, &first).digest, RunEndingsSeed(seed).digest) << seed;
   }
 }
 

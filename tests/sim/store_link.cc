@@ -20,31 +20,38 @@ Error NoAnswer(std::string_view verb, const std::string& url) {
   return {ErrorKind::kUnavailable, std::format("the store does not answer about {} ({})", url, verb)};
 }
 
+std::function<bool(Store&)> Putting(const std::string& url, std::string_view bytes) {
+  return [url, bytes = std::string(bytes)](Store& store) {
+    store.Put(url, bytes);
+    return true;
+  };
+}
+
 }  // namespace
 
 std::string StoreLink::UnansweredUrl() const {
-  return world_.timeline.now() - unanswered_.second < kUnansweredLatelySeconds ? unanswered_.first : "";
+  return world_.timeline.now() - record_->unanswered.second < kUnansweredLatelySeconds ? record_->unanswered.first : "";
 }
 
 void StoreLink::WithinDeadline(std::string_view verb, const std::string& url,
                                const std::function<void()>& step, const std::function<void()>& late) {
   const double began = world_.timeline.now();
   const std::string mount = url.substr(0, url.find('/', 1));
-  const double least = kStoreDeadlineSeconds * (silent_mounts_.contains(mount) ? kSilentMountShare : 1);
-  const double deadline = patience_.Seconds(least, began);
-  const auto learn = [this, began, deadline, mount, late] {
-    silent_mounts_.erase(mount);
-    patience_.NoteLateAnswer(world_.timeline.now() - began, deadline, world_.timeline.now());
-    ++times_overloaded_;
+  const double least = kStoreDeadlineSeconds * (record_->silent_mounts.contains(mount) ? kSilentMountShare : 1);
+  const double deadline = record_->patience.Seconds(least, began);
+  const auto learn = [record = record_, &timeline = world_.timeline, began, deadline, mount, late] {
+    record->silent_mounts.erase(mount);
+    record->patience.NoteLateAnswer(timeline.now() - began, deadline, timeline.now());
+    ++record->times_overloaded;
     late();
   };
   if (process_.EndsWithin(deadline, step, learn)) {
-    patience_.NoteTimelyAnswer();
-    return void(silent_mounts_.erase(mount));
+    record_->patience.NoteTimelyAnswer();
+    return void(record_->silent_mounts.erase(mount));
   }
-  silent_mounts_.insert(mount);
+  record_->silent_mounts.insert(mount);
   world_.timeline.Trace("{} gives up {} {}", machine_.address, verb, url);
-  unanswered_ = {url, world_.timeline.now()};
+  record_->unanswered = {url, world_.timeline.now()};
   throw NoAnswer(verb, url);
 }
 
@@ -68,7 +75,24 @@ void StoreLink::Travel(std::string_view verb, const std::string& url) {
   if (machine_.store_cuts > 0 || dice.Chance(world_.weather.store_error / 2)) throw NoAnswer(verb, url);
 }
 
-MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, bool writes) {
+std::shared_ptr<Store> StoreLink::Hold(const std::string& folder) {
+  if (IsS3(folder)) return Store::Hold(folder);
+  const auto view = std::make_shared<StoreLink>(*this);
+  view->held_ = {{folder, &StoreAt(folder)}};
+  return view;
+}
+
+WatchedStore& StoreLink::StoreAt(const std::string& url) const {
+  for (const Mounts* mounts : std::array<const Mounts*, 3>{&held_, &machine_.mounts, &world_.mounts}) {
+    for (const auto& [path, folder] : *mounts) {
+      if (IsWithin(url, path)) return *folder;
+    }
+  }
+  const std::string& unmounted = machine_.defects.unmounted;
+  return !unmounted.empty() && IsWithin(url, unmounted) ? *machine_.own_disk : world_.store;
+}
+
+WatchedStore& StoreLink::Reach(std::string_view verb, const std::string& url, bool writes) {
   const auto is_in = [&](const std::string& folder) { return !folder.empty() && IsWithin(url, folder); };
   const Defects& defects = machine_.defects;
   if (defects.refusal || is_in(defects.unmounted) || (writes && is_in(defects.read_only))) {
@@ -79,13 +103,16 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   }
   const bool is_spared = (defects.caches_attributes && verb == "STAT") || (defects.still_reads && !writes);
   if (is_in(defects.down) && !is_spared) throw NoAnswer(verb, url);
-  if (is_in(defects.unmounted)) return *machine_.own_disk;
+  WatchedStore& store = StoreAt(url);
+  if (&store == machine_.own_disk.get()) return store;
+  if (store.is_deleted && !writes) return world_.nowhere;
+  if (store.is_deleted) throw Error(ErrorKind::kInput, std::format("cannot {} {}: No such file or directory", verb, url));
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
     const Error error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
     world_.on_read_only(machine_, url, error);
     throw Error(error);
   }
-  return world_.store;
+  return store;
 }
 
 void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link, double bytes) {
@@ -97,7 +124,7 @@ void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link,
   };
   // A request that finds the store full is repeated as the real client repeats it.
   for (int failures = 1; is_throttled || is_full(); ++failures) {
-    ++times_overloaded_;
+    ++record_->times_overloaded;
     ++world_.slow_downs;
     Travel(verb, url);
     if (is_throttled || failures == kS3AttemptsWhenSlowedDown)
@@ -141,8 +168,9 @@ auto StoreLink::Query(std::string_view verb, const std::string& url, double byte
 }
 
 bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t size,
-                       const std::function<bool(Store&)>& effect) {
-  const auto apply_to = [&world = world_, &machine = machine_, verb, url, effect](MemoryStore& store) {
+                       const std::function<bool(Store&)>& effect, bool may_repeat) {
+  const auto apply_to = [&world = world_, &machine = machine_, verb, url, effect](WatchedStore& store) {
+    if (store.is_deleted) return false;
     world.timeline.Digest(Hash(url));
     world.timeline.Trace("{} {} {}", machine.address, verb, url);
     store.now_ms = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1000);
@@ -151,11 +179,10 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
     world.store.writer = nullptr;
     return result;
   };
-  const auto land_late = [this, apply_to] {
-    const Defects& defects = machine_.defects;
+  const auto land_late = [&world = world_, &defects = machine_.defects, apply_to, &store = StoreAt(url)] {
     if (defects.unmounted.empty() && defects.read_only.empty() && !defects.refusal &&
-        world_.read_only.empty())
-      apply_to(world_.store);
+        world.read_only.empty())
+      apply_to(store);
   };
   const auto pass_watchers = [&] { world_.around_write(machine_.address, url); };
   WithinDeadline(verb, url, [&] { Hang(url), pass_watchers(); }, land_late);
@@ -171,6 +198,7 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
   WithinDeadline(verb, url, pass_watchers);
   if (world_.dice.Chance(world_.weather.store_error)) {
     // The reply is lost, and the store's client tries again by itself.
+    if (!may_repeat) throw NoAnswer(verb, url);
     Travel(verb, url);
     result = apply();
   }
@@ -207,10 +235,11 @@ void StoreLink::Read(const ObjectInfo& object, uint64_t offset, std::span<char> 
 }
 
 void StoreLink::Put(const std::string& url, std::string_view bytes) {
-  Change("PUT", url, bytes.size(), [url, bytes = std::string(bytes)](Store& store) {
-    store.Put(url, bytes);
-    return true;
-  });
+  Change("PUT", url, bytes.size(), Putting(url, bytes));
+}
+
+void StoreLink::PutOnce(const std::string& url, std::string_view bytes) {
+  Change("PUT", url, bytes.size(), Putting(url, bytes), /*may_repeat=*/false);
 }
 
 bool StoreLink::PutIfAbsent(const std::string& url, std::string_view bytes) {

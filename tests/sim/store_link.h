@@ -17,16 +17,27 @@ class StoreLink final : public Store {
   std::optional<std::string> Get(const std::string& url) override;
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
   void Put(const std::string& url, std::string_view bytes) override;
+  void PutOnce(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
   std::unique_ptr<Upload> StartUpload(const std::string& url) override;
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
-  uint64_t TimesOverloaded() const override { return times_overloaded_; }
+  std::shared_ptr<Store> Hold(const std::string& folder) override;
+  uint64_t TimesOverloaded() const override { return record_->times_overloaded; }
   std::string UnansweredUrl() const override;
 
  private:
+  // Of the process, whichever folders it holds.
+  struct Record {
+    uint64_t times_overloaded = 0;
+    Patience patience{kStorePatienceHalfLifeSeconds};
+    std::set<std::string> silent_mounts;
+    std::pair<std::string, double> unanswered;  // And when.
+  };
+
+  WatchedStore& StoreAt(const std::string& url) const;
   // The store that this machine finds at `url`. Throws if it may not use it.
-  MemoryStore& Reach(std::string_view verb, const std::string& url, bool writes);
+  WatchedStore& Reach(std::string_view verb, const std::string& url, bool writes);
   // Waits while the store and this machine's link carry the request, or throws if the store has too many.
   void Serve(std::string_view verb, const std::string& url, Link& link, double bytes);
   // What `bytes` of an object of `size` stand for.
@@ -43,15 +54,13 @@ class StoreLink final : public Store {
   auto Query(std::string_view verb, const std::string& url, double bytes, Function function);
   // `effect` owns what it uses, as it may happen after the call has failed.
   bool Change(std::string_view verb, const std::string& url, uint64_t size,
-              const std::function<bool(Store&)>& effect);
+              const std::function<bool(Store&)>& effect, bool may_repeat = true);
 
   World& world_;
   Machine& machine_;
   Process& process_;
-  uint64_t times_overloaded_ = 0;
-  Patience patience_{kStorePatienceHalfLifeSeconds};
-  std::set<std::string> silent_mounts_;
-  std::pair<std::string, double> unanswered_;  // And when.
+  std::shared_ptr<Record> record_ = std::make_shared<Record>();
+  Mounts held_;
 };
 
 }  // namespace nearjoin::sim

@@ -7,10 +7,10 @@ constexpr uint32_t kRepeatMs = 1000;
 
 }  // namespace
 
-User::User(Runtime& runtime, Auditor& auditor, const Job& job, std::vector<Address> coordinators,
+User::User(Runtime& runtime, Judge& judge, const Job& job, std::vector<Address> coordinators,
            Habits habits)
     : runtime_(runtime),
-      auditor_(auditor),
+      judge_(judge),
       job_(job),
       coordinators_(std::move(coordinators)),
       habits_(habits) {}
@@ -25,12 +25,12 @@ void User::Ask() {
   Message message;
   Request& request = *message.mutable_request();
   request.set_number(was_accepted_.size());
-  was_accepted_.push_back(auditor_.Accepted(job_.id));
+  was_accepted_.push_back(judge_.Accepted(job_.id));
   if (cancelling_) {
-    auditor_.NoteCancel(job_.id);
+    judge_.NoteCancel(job_.id);
     request.mutable_cancel()->set_job_id(job_.id);
   } else if (!acknowledged_ || habits_.resubmits) {
-    auditor_.NoteSubmit(job_.id);
+    judge_.NoteSubmit(job_.id);
     request.set_age_us(static_cast<int64_t>((AgeClock() - began_at_) * 1e6));
     request.mutable_submit()->set_job_id(job_.id);
     *request.mutable_submit()->mutable_spec() = job_.spec;
@@ -46,19 +46,19 @@ void User::Ask() {
 
 void User::Receive(const Address& from, Message message) {
   const Response& response = message.response();
-  auditor_.Hear(from, job_.id, response, was_accepted_.at(response.number()));
+  judge_.Hear(from, job_.id, response, was_accepted_.at(response.number()));
   if (response.has_failure()) asking_ = false;
   if (!response.has_job()) return;
   if (!std::exchange(acknowledged_, true)) {
     asking_ = !habits_.detaches;
-    if (habits_.cancel_after != kNever) {
-      runtime_.After(habits_.cancel_after, [this] {
-        cancelling_ = true;
-        AskAgain();
-      });
-    }
+    if (habits_.cancel_after != kNever) runtime_.After(habits_.cancel_after, [this] { Cancel(); });
   }
   if (response.job().state() > JobStatus::RUNNING && response.number() >= first_fresh_) asking_ = false;
+}
+
+void User::Cancel() {
+  cancelling_ = acknowledged_;
+  AskAgain();
 }
 
 void User::AskAgain() {

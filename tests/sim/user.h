@@ -3,7 +3,8 @@
 
 #include <limits>
 
-#include "sim/auditor.h"
+#include "sim/judge.h"
+#include "sim/workload.h"
 
 namespace nearjoin::sim {
 
@@ -19,22 +20,23 @@ class User : public Node {
     int32_t priority = 0;
   };
 
-  User(Runtime& runtime, Auditor& auditor, const Job& job, std::vector<Address> coordinators, Habits habits);
+  User(Runtime& runtime, Judge& judge, const Job& job, std::vector<Address> coordinators, Habits habits);
 
   void Start() override;
   void Receive(const Address& from, Message message) override;
 
   // Asks until it hears the job's end, even if it has heard it before.
   void AskAgain();
+  void Cancel();
   bool satisfied() const { return !asking_; }
 
  private:
   void Ask();
   // Timers run up to 5% off, to shake up races. A real clock is off by at most a hundredth of that.
-  double AgeClock() const { return 0.99 * auditor_.TrueSeconds() + 0.01 * runtime_.Now(); }
+  double AgeClock() const { return 0.99 * judge_.TrueSeconds() + 0.01 * runtime_.Now(); }
 
   Runtime& runtime_;
-  Auditor& auditor_;
+  Judge& judge_;
   const Job& job_;
   std::vector<Address> coordinators_;
   Habits habits_;

@@ -64,7 +64,7 @@ void World::Add(Machine machine, double start_seconds) {
   const Address address = machine.address;
   machine.uplink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
   machine.downlink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
-  machine.own_disk = std::make_unique<MemoryStore>();
+  machine.own_disk = std::make_unique<WatchedStore>();
   machines_.emplace(address, std::move(machine));
   timeline.After(start_seconds, [this, address] { Start(address); });
 }
@@ -110,7 +110,8 @@ void World::Send(Machine& from, const Address& to, Message message) {
   for (const auto& watcher : send_watchers) watcher(from, message);
   Machine& receiver = at(to);
   Connection& connection = connections_.try_emplace({&from, &receiver}, from, receiver).first->second;
-  if (&receiver == &from) return Carry(connection, std::move(message), 0);
+  if (&receiver == &from || (!from.host.empty() && from.host == receiver.host))
+    return Carry(connection, std::move(message), 0);
   ++from.messages;
   if (from.defects.tamper) from.defects.tamper(message);
   if (message.has_peer() && dice.Chance(damage)) DamagePayload(message, dice);
@@ -186,10 +187,10 @@ void World::Propagate(Connection& connection, Message message) {
 
 void World::Carry(Connection& connection, Message message, double seconds) {
   timeline.After(
-      seconds, [this, &connection, message = std::move(message), sender = connection.from.process]() mutable {
+      seconds, [this, &connection, message = std::move(message), sender = connection.from.process, drops = drops_]() mutable {
         const Address& from = connection.from.address;
         Machine& to = connection.to;
-        if (to.process == nullptr) return;
+        if (to.process == nullptr || drops != drops_) return;
         to.messages += from == to.address ? 0 : 1;
         connection.heard_at = timeline.now();
         connection.heard_from = sender;
@@ -211,6 +212,16 @@ double World::SilentFor(const Address& from, const Machine& to) {
   if (is_sending && !IsCut(from, to.address)) return 0;
   if (killed_.contains(connection.heard_from) && !IsCut(from, to.address)) return kUnlimited;
   return connection.heard_by == to.process ? timeline.now() - connection.heard_at : kUnlimited;
+}
+
+bool World::Await(double seconds, const std::function<bool()>& done) {
+  constexpr double kStep = 0.25;
+  const double deadline = timeline.now() + seconds;
+  while (failure_.empty() && !done()) {
+    if (timeline.now() >= deadline) return false;
+    timeline.RunUntil(std::min(deadline, timeline.now() + kStep), [&] { return !failure_.empty(); });
+  }
+  return true;
 }
 
 double World::WaitedSeconds() const {

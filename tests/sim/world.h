@@ -20,6 +20,10 @@
 namespace nearjoin::sim {
 
 class Process;
+class WatchedStore;
+
+// The folders that are stores of their own, by path.
+using Mounts = std::map<std::string, WatchedStore*>;
 
 // What a right wall clock shows when a run begins.
 inline constexpr double kEpochSeconds = 1.7e9;
@@ -94,6 +98,7 @@ struct Machine {
 
   Address address;
   std::function<std::unique_ptr<Node>(Runtime&)> make_node;
+  std::string host;  // Machines that name the same are one process, whose messages meet no weather.
   uint32_t threads = 1;
   uint64_t memory_bytes = kWorkerBytes;
   double speed = 1;
@@ -102,12 +107,13 @@ struct Machine {
   double clock_skew = 0;  // Of the wall clock, in seconds.
   int store_cuts = 0;
   Defects defects;
+  Mounts mounts;  // They hide the world's.
 
   Process* process = nullptr;  // Null while it is down.
   double started_at = 0;
   std::unique_ptr<Link> uplink;
   std::unique_ptr<Link> downlink;
-  std::unique_ptr<MemoryStore> own_disk;
+  std::unique_ptr<WatchedStore> own_disk;
 
   double busy_seconds = 0;  // Of the compute lane.
   uint64_t messages = 0;    // Sent and received.
@@ -123,6 +129,7 @@ class WatchedStore : public MemoryStore {
   enum class Change { kCreated, kReplaced, kDeleted };
   std::vector<std::function<void(const std::string& url, Change)>> watchers;
   const Machine* writer = nullptr;  // Of the change that they are told of, if a machine made it.
+  bool is_deleted = false;  // Machines find it empty, and cannot write there. It keeps its files for the judge.
 
   void Put(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
@@ -159,6 +166,11 @@ class World {
   // Seconds since any part of a message went from the one to the present process of the other.
   double SilentFor(const Address& from, const Machine& to);
 
+  // Those that are on their way never arrive.
+  void DropMessages() { ++drops_; }
+
+  // Lets time pass until the run has failed or is `done`. Returns false if `seconds` run out first.
+  bool Await(double seconds, const std::function<bool()>& done);
   // The time so far, less what all machines have computed.
   double WaitedSeconds() const;
 
@@ -174,6 +186,9 @@ class World {
   RealSizes real_sizes;
 
   WatchedStore store;
+  WatchedStore nowhere;  // It stays empty.
+  std::list<WatchedStore> folders;  // That can be mounted.
+  Mounts mounts;
   std::string read_only;  // A folder that takes no machine's writes.
   Link store_link{timeline, weather.store_bytes_per_second};
   Link slow_shard{timeline, weather.slow_shard_bytes_per_second};
@@ -222,6 +237,7 @@ class World {
   std::map<std::pair<const Machine*, const Machine*>, Connection> connections_;
   std::vector<std::unique_ptr<Process>> processes_;  // The dead too, since events point to them.
   std::set<const Process*> killed_;
+  uint64_t drops_ = 0;
   std::string failure_;
 };
 

@@ -1,0 +1,69 @@
+#include "sim/output_history.h"
+
+#include <absl/strings/str_split.h>
+#include <arrow/io/memory.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/file_reader.h>
+#include <parquet/metadata.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace nearjoin::sim {
+namespace {
+
+std::vector<nlohmann::json> ActionsOf(const std::string& entry) {
+  std::vector<nlohmann::json> actions;
+  for (const std::string_view line : absl::StrSplit(entry, '\n', absl::SkipEmpty()))
+    actions.push_back(nlohmann::json::parse(line));
+  return actions;
+}
+
+// From TURN:RUN or TURN:RUN/PARTITION.
+OutputHistory::Commit ParseTag(std::string_view tag) {
+  std::vector<std::string> fields = absl::StrSplit(tag, absl::ByAnyChar(":/"));
+  fields.resize(3);
+  return {.run_id = fields[1], .turn = std::stoll(fields[0]), .partition = fields[2]};
+}
+
+}  // namespace
+
+std::optional<std::string> VoidedRun(const std::string& entry) {
+  std::optional<std::string> run_id;
+  for (nlohmann::json& action : ActionsOf(entry)) {
+    if (action.contains("add") || action.contains("remove")) return std::nullopt;
+    if (action.contains("commitInfo") && action["commitInfo"]["operation"] == "WITHDRAW")
+      run_id = action["commitInfo"]["operationParameters"]["job"];
+  }
+  return run_id;
+}
+
+OutputHistory::OutputHistory(Store& store, const std::string& out) {
+  if (auto file = store.Get(out)) {
+    const auto footer = parquet::ReadMetaData(
+        std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(*file))));
+    const std::string tags = footer->key_value_metadata()->Get("nearjoinJobs").ValueOrDie();
+    for (const std::string_view tag : absl::StrSplit(tags, ' ')) commits.insert(commits.begin(), ParseTag(tag));
+  }
+  for (const ObjectInfo& file : store.List(out + "/_delta_log")) {
+    if (!file.url.ends_with(".json")) continue;
+    const std::string entry = store.Get(file.url).value();
+    if (const auto run_id = VoidedRun(entry)) voided.insert(*run_id);
+    for (const nlohmann::json& action : ActionsOf(entry)) {
+      constexpr std::string_view kPrefix = "nearjoin:";
+      const std::string app = action.contains("txn") ? action["txn"]["appId"] : "";
+      if (app.starts_with(kPrefix)) commits.push_back(ParseTag(app.substr(kPrefix.size())));
+    }
+  }
+}
+
+size_t OutputHistory::CommitsOf(const std::string& run_id) const {
+  return std::ranges::count(commits, run_id, &Commit::run_id);
+}
+
+bool OutputHistory::Supersedes(const Commit& run) const {
+  return std::ranges::any_of(
+      commits, [&](const Commit& other) { return other.partition == run.partition && other.turn > run.turn; });
+}
+
+}  // namespace nearjoin::sim
