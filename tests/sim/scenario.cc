@@ -100,15 +100,18 @@ class Scenario {
     const double waited_before = world_.WaitedSeconds();
     world_.Await(kRecoverySeconds, [&] {
       verdict.waiting_seconds = world_.WaitedSeconds() - waited_before;
-      return verdict.waiting_seconds > kWaitingSeconds || auditor_.Unfinished().empty();
+      return verdict.waiting_seconds > kWaitingSeconds || (auditor_.Unfinished().empty() && !AwaitsRetry());
     });
     if (!auditor_.Unfinished().empty()) {
       world_.Fail("a healthy core does not finish " + absl::StrJoin(auditor_.Unfinished(), ", "));
     }
 
-    world_.Await(kQuietSeconds, [&] { return users_.size() == cast_.clients.size(); });
-    for (User* user : users_) user->AskAgain();
-    if (!world_.Await(kAnswerSeconds, [&] { return std::ranges::all_of(users_, &User::satisfied); })) {
+    world_.Await(kQuietSeconds, [&] { return std::ranges::all_of(clients_, &Client::user); });
+    for (const Client& client : clients_) {
+      if (client.user != nullptr) client.user->AskAgain();
+    }
+    const auto is_satisfied = [](const Client& client) { return client.user == nullptr || client.user->satisfied(); };
+    if (!world_.Await(kAnswerSeconds, [&] { return std::ranges::all_of(clients_, is_satisfied); })) {
       world_.Fail("a client never hears how its job ended");
     }
     world_.Await(kQuietSeconds, [] { return false; });
@@ -126,6 +129,18 @@ class Scenario {
   }
 
  private:
+  struct Client {
+    std::string job_id;
+    User* user = nullptr;  // Once it has started.
+  };
+
+  // A job that was refused may yet be accepted from another client, and others may then follow it.
+  bool AwaitsRetry() const {
+    return std::ranges::any_of(clients_, [&](const Client& client) {
+      return !auditor_.Accepted(client.job_id) && (client.user == nullptr || !client.user->satisfied());
+    });
+  }
+
   void AddMachine(Machine machine, double start_seconds) {
     machine.clock_rate = dice_.Real(0.95, 1.05);
     machine.clock_skew = dice_.Chance(0.5) ? dice_.Real(-3600, 3600) : 0;
@@ -385,9 +400,9 @@ class Scenario {
       habits.min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2));
       habits.priority = static_cast<int32_t>(Hash(job.spec.SerializeAsString()) % 4 / 3);
     }
-    const auto make_user = [this, &job, habits](Runtime& runtime) {
+    const auto make_user = [this, &job, habits, &client = clients_.emplace_back(job.id)](Runtime& runtime) {
       auto user = std::make_unique<User>(runtime, auditor_, job, cast_.coordinators, habits);
-      users_.push_back(user.get());
+      client.user = user.get();
       return user;
     };
     AddMachine({cast_.clients.emplace_back(std::format("u{}", cast_.clients.size())), make_user},
@@ -429,7 +444,7 @@ class Scenario {
   Cast cast_;
   std::deque<Job> jobs_;
   std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.
-  std::vector<User*> users_;
+  std::deque<Client> clients_;
   std::set<std::pair<std::string, std::string>> errors_of_bad_workers_;  // Each after its run.
   bool keeps_replaced_files_ = true;
   std::optional<Mishaps> mishaps_;
