@@ -21,6 +21,11 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
                      want == wanted.end() ? "nothing" : want->ToString());
 }
 
+// `clean` may end a dead draft of the job. The run that has the id then takes the next name, such as ending.2.json.
+bool IsRecord(const std::string& url, const std::string& stem) {
+  return url.substr(url.rfind('/') + 1).starts_with(stem + ".");
+}
+
 }  // namespace
 
 Auditor::Auditor(World& world) : world_(world) {
@@ -73,8 +78,8 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
       world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
     }
   }
-  for (const char* record : {"/outcome.json", "/ending.json"}) {
-    if (change == WatchedStore::Change::kReplaced && url.ends_with(record))
+  for (const char* record : {"outcome", "ending"}) {
+    if (change == WatchedStore::Change::kReplaced && IsRecord(url, record))
       world_.Fail(std::format("{} is written twice", url));
   }
   if (!created || !url.ends_with(".json")) return;
@@ -86,6 +91,7 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
 void Auditor::OnRecord(const std::string& job_id, Record& job, const std::string& url) {
   const Ledger ledger(world_.store, kStateUrl);
   const bool is_request = url.ends_with("/plan.json");
+  if (is_request) job.has_ending = ledger.ReadEnding(job_id).has_value();
   if (Plan plan;
       (is_request || url.find("/opened/") != std::string::npos) && ReadRecord(world_.store, url, plan)) {
     if (job.is_planned && plan.revision() == 0 && !plan.has_opening()) return;
@@ -95,13 +101,12 @@ void Auditor::OnRecord(const std::string& job_id, Record& job, const std::string
     if (job.is_planned) return;
     job.is_planned = !plan.steps().empty();
     if (job.is_planned) on_plan(plan);
-  } else if (url.ends_with("/outcome.json")) {
-    job.stored_states.insert(ledger.ReadOutcome(job_id).value().status().state());
-  } else if (url.ends_with("/ending.json")) {
-    const JobStatus ending = ledger.ReadEnding(job_id).value();
+  } else if (const auto outcome = IsRecord(url, "outcome") ? ledger.ReadOutcome(job_id) : std::nullopt) {
+    job.stored_states.insert(outcome->status().state());
+  } else if (const auto ending = IsRecord(url, "ending") ? ledger.ReadEnding(job_id) : std::nullopt) {
     job.has_ending = true;
-    job.stored_states.insert(ending.state());
-    on_ending(ending);
+    job.stored_states.insert(ending->state());
+    on_ending(*ending);
   }
 }
 
