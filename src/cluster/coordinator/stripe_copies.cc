@@ -367,14 +367,22 @@ void StripeCopies::Repair(double now, bool is_churned) {
 void StripeCopies::NoteIdle(const std::set<Address>& idle, double now) {
   if (!is_loading_ || 2 * idle.size() <= held_.size()) return void(std::ranges::fill(blocking_since_, now));
   // A holder that is busy with a load does not hold up the stripes that it has. If it counted as doing so,
-  // each copy would cause several more.
+  // each copy would cause several more. But one whose first load is late, and done elsewhere, is just slow.
   std::set<Address> loading;
-  for (const auto& [holder, copy] : copies_ | std::views::join) {
-    if (!copy.ready) loading.insert(holder);
+  std::set<Address> overtaken;
+  const double patience = kLoadPatienceSeconds + 3 * load_seconds_;
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    for (const auto& [holder, copy] : copies_[index]) {
+      if (copy.ready) continue;
+      loading.insert(holder);
+      if (!copy.is_repair && !copy.is_relief && now - copy.since > patience && IsReady(index))
+        overtaken.insert(holder);
+    }
   }
   are_many_loading_ = kFewLoading * loading.size() > held_.size();
   const auto could_serve = [&](const auto& copy) {
-    return idle.contains(copy.first) || (copy.second.ready && loading.contains(copy.first));
+    return idle.contains(copy.first) ||
+           (copy.second.ready && loading.contains(copy.first) && !overtaken.contains(copy.first));
   };
   for (uint32_t index = 0; index < copies_.size(); ++index) {
     if (std::ranges::any_of(copies_[index], could_serve)) blocking_since_[index] = now;

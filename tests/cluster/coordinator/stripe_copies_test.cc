@@ -309,6 +309,26 @@ TEST(StripeCopies, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
   EXPECT_THAT(RelieveAmongIdle(placement, idle, 200), Each(0));
 }
 
+TEST(StripeCopies, ALateLoadThatAReliefHasOvertakenExcusesNoOtherStripe) {
+  StripeCopies placement(LayoutOf(10, 2, 4), 0, 1);
+  std::vector<Address> workers = AddWorkers(placement, 5);
+  const Address stuck = workers.back();
+  workers.pop_back();
+  const std::vector<uint32_t> held = StripesOf(placement, stuck);
+  const std::set<Address> idle(workers.begin(), workers.end());
+  const auto finish_the_others = [&](double now) {
+    for (const Address& worker : workers) {
+      for (const uint32_t stripe : StripesOf(placement, worker)) placement.NoteReady(worker, stripe, now);
+    }
+  };
+  finish_the_others(1);
+  placement.NoteReady(stuck, held.at(0), 1);
+  ASSERT_THAT(RelieveAmongIdle(placement, idle, 20), ElementsAre(held.at(1)));
+  finish_the_others(21);
+  RelieveAmongIdle(placement, idle, 40);
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 45), ElementsAre(held.at(0)));
+}
+
 TEST(StripeCopies, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
   StripeCopies placement(LayoutOf(32, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 32);
