@@ -309,7 +309,8 @@ Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& 
   CommitOptions options{
       .now_us = runtime_.WallMicros(),
       .is_witness = job.is_own || hooks_.is_witness(job.id()),
-      .counts = HasLongBeenStuck(job) ? kLasting : kNone,
+      // A cancel takes the job off the queue after as long as a fault takes to count.
+      .counts = HasLongBeenStuck(job) || job.cancelled_at ? kLasting : kNone,
       .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kReliefSeconds};
   const bool reads_base = proposal.status().state() == JobStatus::COMMITTED &&
                           MayLackBaseRows(*job.plan, proposal.status().report());

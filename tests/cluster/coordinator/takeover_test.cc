@@ -323,6 +323,20 @@ TEST_F(TakeoverTest, NoCancelEndsACommittedJobAfterItsRecordsDiskIsRolledBack) {
   EXPECT_EQ(ledger.ReadEnding(job.id).value().state(), JobStatus::COMMITTED);
 }
 
+TEST_F(TakeoverTest, ACancelAtOnceVoidsAJobThatHasLostItsPartsAfterItsVerdict) {
+  HoldWrites({"/_delta_log/"});
+  Queue(job);
+  AddWorker("one more");
+  RunUntil([&] { return !world.store.List(job.spec.out() + "/_data/.verdicts").empty(); });
+  world.store.DeleteFolder(job.spec.out() + "/data");
+  TakeOver();
+  world.timeline.RunFor(1);
+  Cancel(job);
+  world.timeline.RunFor(3);
+  EXPECT_TRUE(ledger.ReadEnding(job.id));
+  EXPECT_FALSE(auditor.Published(job.id));
+}
+
 TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
   Queue(job);
   Outcome outcome;
