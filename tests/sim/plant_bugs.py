@@ -19,6 +19,9 @@ ROOT = Path(__file__).resolve().parents[2]
 Finding = str | None
 """The first line about a seed that failed."""
 
+ENDINGS = "--endings"
+"""In place of a hazard: the series of seeds with restores, moves and bare mount points."""
+
 
 class Bug(NamedTuple):
     name: str
@@ -62,8 +65,8 @@ BUGS = [
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",
-        "store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry))",
-        "(store.Put(LogFileUrl(url, taken), SealEntry(entry)), true)",
+        "!store_.PutIfAbsent(LogFileUrl(url_, taken_), SealEntry(entry))",
+        "(store_.Put(LogFileUrl(url_, taken_), SealEntry(entry)), false)",
     ),
     Bug(
         "an outcome without put-if-absent",
@@ -94,19 +97,45 @@ BUGS = [
     ),
     Bug(
         "leftovers deleted without the word of the log",
-        "src/delta/clean.cc",
-        "    judge.Retain(version.value_or(pinned_version + 1));\n",
-        "    if (!probes.empty()) judge.Retain(version.value_or(pinned_version + 1));\n",
+        "src/job/ending_rules.cc",
+        "return {.unneeded_parts_go = true,",
+        "return {.parts_go = !has_ended, .unneeded_parts_go = true,",
         "records-lost",
-        in_fault_run=True,
     ),
     Bug(
-        "a job in the log that is committed only if its records say so",
-        "src/job/table_output.cc",
-        "    if (!version) return std::nullopt;\n",
-        "    if (!version || !SeesOutput(store_, plan_)) return std::nullopt;\n",
-        "records-lost",
-        in_fault_run=True,
+        "a job in the log that is committed only while it has its marker",
+        "src/job/ending_rules.cc",
+        "if (read.history == Past::kThisRun) return",
+        "if (read.history == Past::kThisRun && read.has_marker) return",
+        ENDINGS,
+    ),
+    Bug(
+        "a leader that trusts restored records",
+        "src/cluster/coordinator/job_queue.cc",
+        ".is_witness = job.is_own ||",
+        ".is_witness = true ||",
+        ENDINGS,
+    ),
+    Bug(
+        "a try that does not hold its folder",
+        "src/job/ending.cc",
+        "if (!held_) held_ = HoldOutput(store_, *plan_);",
+        'if (!held_) held_ = store_.Hold("/elsewhere");',
+        ENDINGS,
+    ),
+    Bug(
+        "a clean-up that takes an unpublished job for a superseded one",
+        "src/job/ending_rules.cc",
+        "seen.history == Past::kLaterTurn;",
+        "seen.history != Past::kNoAnswer;",
+        ENDINGS,
+    ),
+    Bug(
+        "an unknown job that is tried again only if asked",
+        "src/cluster/coordinator/job_queue.cc",
+        " && runtime_.Now() - tried_at < kUnknownRetrySeconds",
+        "",
+        ENDINGS,
     ),
     Bug(
         "a job accepted but not queued",
@@ -269,7 +298,7 @@ def build(tree: Path, target: str) -> None:
 def simulate(tree: Path, seeds: int, hazard: str) -> Finding:
     build(tree, "simulate")
     command = ["build/bin/simulate", "search", str(seeds), "--failures", "1"]
-    command += ["--hazard", hazard] if hazard else []
+    command += [hazard] if hazard == ENDINGS else ["--hazard", hazard] if hazard else []
     result = subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
     return (result.stdout + result.stderr).splitlines()[0] if result.returncode != 0 else None
 
@@ -326,7 +355,7 @@ def main() -> None:
         chosen = [bug for bug in chosen if bug.in_fault_run]
     else:
         search = partial(simulate, options.tree, options.seeds or 2000)
-    if finding := search(""):
+    if finding := search("") or (None if options.fault_run else search(ENDINGS)):
         sys.exit(f"with no bug planted: {finding}")
     missed = [bug for bug in chosen if not is_caught(options.tree, bug, search)]
     sys.exit(1 if missed else 0)
