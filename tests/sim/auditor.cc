@@ -21,7 +21,8 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
                      want == wanted.end() ? "nothing" : want->ToString());
 }
 
-// `clean` may end a dead draft of the job. The run that has the id then takes the next name, such as ending.2.json.
+// `clean` may end a dead draft of the job. The run that has the id then takes the next name, such as
+// ending.2.json.
 bool IsRecord(const std::string& url, const std::string& stem) {
   return url.substr(url.rfind('/') + 1).starts_with(stem + ".");
 }

@@ -41,7 +41,8 @@ class Auditor final : public Judge {
     std::function<bool(const JobStatus&)> is_cause;
   };
   void AllowFailures(FailureExcuse excuse) { failure_excuses_.push_back(std::move(excuse)); }
-  void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted) override;
+  void Hear(const Address& from, const std::string& job_id, const Response& response,
+            bool was_accepted) override;
 
   double TrueSeconds() const override { return world_.timeline.now(); }
 

@@ -85,7 +85,8 @@ std::optional<JobStatus::State> EndingAuditor::Recorded(const std::string& run_i
   const std::string prefix = std::format("/jobs/{}/{}", JobOfRunId(run_id), stem);
   for (const ObjectInfo& file : folder->List(is_local ? kOutputsUrl : kStateUrl)) {
     if (file.url.find(prefix) == std::string::npos) continue;
-    if (const JobStatus status = StatusIn(*folder, file.url); status.run_id() == run_id) return status.state();
+    if (const JobStatus status = StatusIn(*folder, file.url); status.run_id() == run_id)
+      return status.state();
   }
   return std::nullopt;
 }
@@ -94,7 +95,8 @@ std::optional<JobStatus::State> EndingAuditor::VerdictOf(const std::string& run_
   WatchedStore& home = *runs_.at(run_id).home;
   for (const ObjectInfo& file : home.List(kOutputsUrl)) {
     nearjoin::Verdict verdict;
-    if (IsVerdict(file.url) && file.url.find(run_id) != std::string::npos && ReadRecord(home, file.url, verdict))
+    if (IsVerdict(file.url) && file.url.find(run_id) != std::string::npos &&
+        ReadRecord(home, file.url, verdict))
       return verdict.outcome().status().state();
   }
   return std::nullopt;
@@ -116,7 +118,8 @@ void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Chang
     CheckCommit(folder);
   } else if (NameOf(url) == kJobMarkerName && url.find("/_data/") != std::string::npos) {
     Run& run = runs_[RunInPath(url, "/_data/")];
-    if (run.home == nullptr || (run.home->is_deleted && run.turn == 0)) std::tie(run.home, run.marker_url) = std::pair(&folder, url);
+    if (run.home == nullptr || (run.home->is_deleted && run.turn == 0))
+      std::tie(run.home, run.marker_url) = std::pair(&folder, url);
     if (&folder != world_.mounts.at(kOutputsUrl)) reached_.insert("DRAFTED_ON_A_BARE_MOUNT");
   } else if (IsVerdict(url)) {
     for (auto& [run_id, run] : runs_)
@@ -170,7 +173,8 @@ void EndingAuditor::CheckCommit(WatchedStore& folder) {
   for (const auto& [url, partition] : LiveFiles(folder)) {
     auto bytes = folder.Get(url);
     if (!bytes) return require(false, "without " + url);
-    if (partition == job.partition) std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(rows));
+    if (partition == job.partition)
+      std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(rows));
   }
   std::ranges::sort(rows);
   require(rows == job.rows, "with wrong rows");
@@ -194,10 +198,12 @@ void EndingAuditor::CheckDeletion(WatchedStore& folder, const std::string& url) 
     runs_[run_id].was_given_up |= JobOf(run_id).is_local && clean_gives_up_ && !Recorded(run_id, "outcome");
   }
   if (url != out_ && !url.ends_with(".pq")) return;
-  if (LiveFiles(folder).contains(url)) return world_.Fail(std::format("{} is deleted under its readers", url));
+  if (LiveFiles(folder).contains(url))
+    return world_.Fail(std::format("{} is deleted under its readers", url));
   const std::string run_id = RunInPath(url, "/data/");
   const Run& run = runs_.at(run_id);
-  if (run.home == &folder && run.parts.contains(url.substr(url.rfind("/data/") + 1)) && MayStillCommit(run_id))
+  if (run.home == &folder && run.parts.contains(url.substr(url.rfind("/data/") + 1)) &&
+      MayStillCommit(run_id))
     world_.Fail(std::format("{} is deleted, although its run may still commit", url));
   if (!is_by_clean) return;
   ReachIfHidden("CLEANED");
@@ -244,10 +250,13 @@ void EndingAuditor::NoteRestore(bool of_state, const WatchedStore* source, Watch
       job.may_be_lost = !state.Stat(JobFile(kStateUrl, JobOfRunId(run_id), kPlanName));
       run.lost_real_plan = run.has_opening && run.home != nullptr && VerdictOf(run_id) &&
                            state.List(JobFile(kStateUrl, JobOfRunId(run_id), "opened")).empty();
-      run.is_unqueued = std::ranges::none_of(state.ListNames(std::string(kStateUrl) + "/queue"),
-                                             [&](auto& name) { return name.starts_with(JobOfRunId(run_id)); });
+      run.is_unqueued =
+          std::ranges::none_of(state.ListNames(std::string(kStateUrl) + "/queue"),
+                               [&](auto& name) { return name.starts_with(JobOfRunId(run_id)); });
     }
-    if (run.was_restored && run.told && !Recorded(run_id, "ending")) ReviseAnswer(run_id, run);
+    if (!run.was_restored || Recorded(run_id, "ending")) continue;
+    run.reason_may_change |= run.ended_blind;
+    if (run.told) ReviseAnswer(run_id, run);
   }
 }
 
@@ -264,12 +273,12 @@ void EndingAuditor::ReviseAnswer(const std::string& run_id, Run& run) {
   const bool is_proved = verdict.value_or(JobStatus::COMMITTED) != JobStatus::COMMITTED ||
                          history.Settles(run_id) || history.Supersedes(CommitOf(run_id));
   const bool has_abort = Recorded(run_id, "outcome").value_or(JobStatus::COMMITTED) != JobStatus::COMMITTED;
-  run.reason_may_change = run.ended_blind || (run.lost_files && !verdict);
+  run.reason_may_change |= run.lost_files && !verdict;
   if (!has_abort && !is_proved && (run.ended_blind || run.lost_files)) run.told.reset();
 }
 
-// One that gave up while its output was away could record that nowhere. Like one that was killed, it goes on only
-// if it is run again.
+// One that gave up while its output was away could record that nowhere. Like one that was killed, it goes on
+// only if it is run again.
 void EndingAuditor::NoteRerun(const std::string& job_id) {
   jobs_.at(job_id).last_answer.reset();
   if (!jobs_.at(job_id).met_upheaval) return;
@@ -336,9 +345,11 @@ void EndingAuditor::CheckEnding(const Command& job, const JobStatus& status) {
   require(history.CommitsOf(run_id) == 0, "it is in the history");
   if (state == JobStatus::CANCELLED) {
     // The verdict that a clean-up writes for a witness's ending does not know its reason.
-    require(job.is_cancelled || (job.is_local && clean_gives_up_) || run.reason_may_change, "nobody asked for that");
+    require(job.is_cancelled || (job.is_local && clean_gives_up_) || run.reason_may_change,
+            "nobody asked for that");
   } else if (state == JobStatus::FAILED) {
-    require(job.met_upheaval || (job.is_local && clean_gives_up_ && (run.was_given_up || history.voided.contains(run_id))) ||
+    require(job.met_upheaval ||
+                (job.is_local && clean_gives_up_ && (run.was_given_up || history.voided.contains(run_id))) ||
                 BlamesCrashes(status.failure(), job.crashes_before),
             "for no good cause: " + status.failure().message());
   } else {
@@ -366,9 +377,11 @@ bool EndingAuditor::MayBeUnknown(const std::string& run_id) const {
   if (is_file() && run.was_given_up && !Recorded(run_id, "ending")) return true;
   const OutputHistory history(*run.home, out_);
   if (!run.was_restored || history.Settles(run_id)) return false;
-  // Nothing can void a file whose parts or plan are lost, and a log without the pinned version may be half restored.
+  // Nothing can void a file whose parts or plan are lost, and a log without the pinned version may be half
+  // restored.
   const bool lacks_version = std::ssize(history.commits) + std::ssize(history.voided) <= run.pinned_version;
-  return !run.home->Stat(run.marker_url) || (is_file() && run.lost_real_plan) || (run.lost_files && (is_file() || lacks_version));
+  return !run.home->Stat(run.marker_url) || (is_file() && run.lost_real_plan) ||
+         (run.lost_files && (is_file() || lacks_version));
 }
 
 std::vector<std::string> EndingAuditor::Overdue() const {
@@ -389,7 +402,8 @@ void EndingAuditor::ForgetLastAnswers() {
 
 bool EndingAuditor::IsAnswered(const std::string& job_id) const {
   const auto& answer = jobs_.at(job_id).last_answer;
-  return IsFinal(answer) || (answer && answer->job().ending_is_unknown() && MayBeUnknown(answer->job().run_id()));
+  return IsFinal(answer) ||
+         (answer && answer->job().ending_is_unknown() && MayBeUnknown(answer->job().run_id()));
 }
 
 std::string EndingAuditor::LastAnswer(const std::string& job_id) const {

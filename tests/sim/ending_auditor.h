@@ -8,7 +8,8 @@
 // 5. Nothing hangs.
 // 6. An ending is unknown only if its proof is gone.
 //
-// A run's home is the folder that got its marker. An answer may change only if a restore took all its records.
+// A run's home is the folder that got its marker. An answer may change only if a restore took all its
+// records.
 #pragma once
 
 #include <map>
@@ -27,7 +28,8 @@ namespace nearjoin::sim {
 
 class EndingAuditor final : public Judge {
  public:
-  // All jobs write `out`. In a calm run, no node is restarted but for a restore, and the store always answers.
+  // All jobs write `out`. In a calm run, no node is restarted but for a restore, and the store always
+  // answers.
   EndingAuditor(World& world, std::string out, bool is_calm);
 
   void Expect(const Job& job, std::vector<Match> rows, bool is_local);
@@ -70,9 +72,9 @@ class EndingAuditor final : public Judge {
     bool is_submitted = false;
     bool is_accepted = false;
     bool is_cancelled = false;
-    bool may_be_lost = false;     // A restore has taken its plan.
-    bool met_upheaval = false;    // The output was hidden, deleted or restored since it was first sent.
-    int crashes_before = 0;       // Of workers.
+    bool may_be_lost = false;       // A restore has taken its plan.
+    bool met_upheaval = false;      // The output was hidden, deleted or restored since it was first sent.
+    int crashes_before = 0;         // Of workers.
     std::set<std::string> earlier;  // The runs that were acknowledged before it was first sent.
     std::optional<Response> last_answer;
   };
@@ -83,16 +85,16 @@ class EndingAuditor final : public Judge {
     int64_t turn = 0;
     int64_t pinned_version = -1;
     std::set<std::string> parts;  // The names of those that it has proposed to commit.
-    bool has_opening = false;  // Workers make its real plan.
+    bool has_opening = false;     // Workers make its real plan.
     bool is_acknowledged = false;
     bool has_had_verdict = false;
-    bool ended_blind = false;   // On its outcome alone, while the output may have been out of reach.
-    bool was_restored = false;  // Its records, its output or both.
-    bool lost_files = false;    // Its output was restored.
-    bool lost_commit = false;   // With that.
-    bool was_given_up = false;  // By `clean`.
+    bool ended_blind = false;     // On its outcome alone, while the output may have been out of reach.
+    bool was_restored = false;    // Its records, its output or both.
+    bool lost_files = false;      // Its output was restored.
+    bool lost_commit = false;     // With that.
+    bool was_given_up = false;    // By `clean`.
     bool lost_real_plan = false;  // With its records, after its verdict.
-    bool is_unqueued = false;   // A restore has left it out of the queue.
+    bool is_unqueued = false;     // A restore has left it out of the queue.
     std::optional<JobStatus::State> told;
     bool reason_may_change = false;  // Among those that change no row.
   };

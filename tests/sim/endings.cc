@@ -26,7 +26,9 @@ class Endings {
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.01),
                       .store_seconds = dice_.LogReal(1e-3, 0.02),
                       .compute_seconds = dice_.LogReal(0.003, 0.1)};
-    world_.on_delivery = [this](const Machine& to, const Message& message) { StopIfAnswered(to, message.response()); };
+    world_.on_delivery = [this](const Machine& to, const Message& message) {
+      StopIfAnswered(to, message.response());
+    };
     AddCluster();
     DrawFirstJob();
     const double local_share = dice_.Pick({0.0, 0.0, 0.4, 1.0});
@@ -62,7 +64,9 @@ class Endings {
   ~Endings() { world_.CrashAll(); }
 
   Verdict Run() {
-    Await([&] { return upheavals_->are_over() && interruptions_ == 0 && world_.timeline.now() > last_submit_at_; });
+    Await([&] {
+      return upheavals_->are_over() && interruptions_ == 0 && world_.timeline.now() > last_submit_at_;
+    });
     if (nemesis_) nemesis_->HealCore();
     if (!Await([&] { return auditor_.Overdue().empty(); }))
       world_.Fail("a healthy core does not end " + absl::StrJoin(auditor_.Overdue(), ", "));
@@ -119,8 +123,9 @@ class Endings {
   }
 
   void AddWorker(const Address& address, const std::vector<Address>& coordinators, double seconds) {
-    world_.Add({address, [=](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kWorkerBytes}); }},
-               seconds);
+    world_.Add(
+        {address, [=](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kWorkerBytes}); }},
+        seconds);
   }
 
   // The others are this one on other queries, so that all fit one table.
@@ -152,11 +157,13 @@ class Endings {
     const std::vector<Address> coordinators = is_local ? std::vector{id + "c"} : cast_.coordinators;
     if (is_local) {
       client.nodes.insert(client.nodes.end(), {id + "c", id + "w"});
-      const CoordinatorOptions options{.state_url = LocalStateUrl(job.spec), .alone = true, .expected_workers = 1};
+      const CoordinatorOptions options{
+          .state_url = LocalStateUrl(job.spec), .alone = true, .expected_workers = 1};
       world_.Add({id + "c", [=](Runtime& runtime) { return MakeCoordinator(runtime, options); }}, seconds);
       AddWorker(id + "w", coordinators, seconds);
     }
-    User::Habits habits{.detaches = !is_local && !is_plain && dice_.Chance(0.4), .resubmits = !is_local && dice_.Chance(0.3)};
+    User::Habits habits{.detaches = !is_local && !is_plain && dice_.Chance(0.4),
+                        .resubmits = !is_local && dice_.Chance(0.3)};
     if (!is_plain && dice_.Chance(0.25)) habits.cancel_after = dice_.LogReal(0.01, 3);
     const auto make_user = [=, this, &client](Runtime& runtime) {
       auto user = std::make_unique<User>(runtime, auditor_, client.job, coordinators, habits);
@@ -176,14 +183,16 @@ class Endings {
                                  .pause_seconds = dice_.LogReal(0.1, 3),
                                  .may_be_refused = true};
     if (chores.retention_ms == 0) auditor_.LetCleanGiveUpJobs();
-    world_.Add({kJanitor, [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }}, 0);
+    world_.Add({kJanitor, [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
+               0);
   }
 
   void CancelSome() {
     for (Client& client : clients_) {
       if (!dice_.Chance(cancel_chance_)) continue;
       world_.timeline.After(dice_.LogReal(0.001, 5), [this, &client] {
-        if (client.user != nullptr && world_.at(client.nodes.front()).process != nullptr) client.user->Cancel();
+        if (client.user != nullptr && world_.at(client.nodes.front()).process != nullptr)
+          client.user->Cancel();
       });
     }
   }
@@ -216,8 +225,9 @@ class Endings {
     if (!client.has_begun) return void(--interruptions_);
     Stop(client);
     world_.timeline.After(dice_.LogReal(0.1, 10), [this, &client] {
- Rerun(client);
- --interruptions_; });
+      Rerun(client);
+      --interruptions_;
+    });
   }
 
   World world_;

@@ -30,7 +30,8 @@ class Janitor : public Node {
             one_call_at_a_time);
     };
     runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
-      const bool is_passing = !error || (chores_.may_be_refused && error->kind() != ErrorKind::kInternal) || error->kind() == ErrorKind::kUnavailable ||
+      const bool is_passing = !error || (chores_.may_be_refused && error->kind() != ErrorKind::kInternal) ||
+                              error->kind() == ErrorKind::kUnavailable ||
                               std::string_view(error->what()).ends_with("Read-only file system");
       if (!is_passing) throw Error(*error);
       runtime_.After(chores_.pause_seconds, [this] { Start(); });

@@ -23,7 +23,8 @@ int Replay(uint64_t seed, const Run& run) {
 }
 
 int Search(uint64_t first, uint64_t count, size_t enough_failures, const Run& run) {
-  const Tally tally = RunSeeds(first, count, enough_failures, [&](uint64_t seed) { return run(seed, nullptr); });
+  const Tally tally =
+      RunSeeds(first, count, enough_failures, [&](uint64_t seed) { return run(seed, nullptr); });
   for (const auto& [seed, failure] : tally.failures)
     std::cout << std::format("seed {} fails {}\n", seed, failure);
   for (const auto& [ending, jobs] : tally.endings) std::cout << std::format("{:>9} {}\n", jobs, ending);
@@ -108,12 +109,14 @@ int main(int argc, char** argv) {
   std::optional<Hazard> only;
   bool of_endings = false;
   for (CLI::App* command : {search, replay}) {
-    CLI::Option* endings = command->add_flag("--endings", of_endings, "Small worlds whose output and records are restored, moved or lost");
+    CLI::Option* endings = command->add_flag(
+        "--endings", of_endings, "Small worlds whose output and records are restored, moved or lost");
     command
         ->add_option_function<std::string>(
             "--hazard", [&](const std::string& name) { only = hazards.at(name); },
             "Give each seed this hazard, and no other")
-        ->check(CLI::IsMember(hazards))->excludes(endings);
+        ->check(CLI::IsMember(hazards))
+        ->excludes(endings);
   }
 
   // These are the limits of the real machines that README.md describes.

@@ -5,8 +5,8 @@
 #include <map>
 #include <vector>
 
-#include "sim/judge.h"
 #include "sim/cast.h"
+#include "sim/judge.h"
 #include "sim/world.h"
 
 namespace nearjoin::sim {

@@ -43,7 +43,8 @@ OutputHistory::OutputHistory(Store& store, const std::string& out) {
     const auto footer = parquet::ReadMetaData(
         std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(*file))));
     const std::string tags = footer->key_value_metadata()->Get("nearjoinJobs").ValueOrDie();
-    for (const std::string_view tag : absl::StrSplit(tags, ' ')) commits.insert(commits.begin(), ParseTag(tag));
+    for (const std::string_view tag : absl::StrSplit(tags, ' '))
+      commits.insert(commits.begin(), ParseTag(tag));
   }
   for (const ObjectInfo& file : store.List(out + "/_delta_log")) {
     if (!file.url.ends_with(".json")) continue;
@@ -62,8 +63,9 @@ size_t OutputHistory::CommitsOf(const std::string& run_id) const {
 }
 
 bool OutputHistory::Supersedes(const Commit& run) const {
-  return std::ranges::any_of(
-      commits, [&](const Commit& other) { return other.partition == run.partition && other.turn > run.turn; });
+  return std::ranges::any_of(commits, [&](const Commit& other) {
+    return other.partition == run.partition && other.turn > run.turn;
+  });
 }
 
 }  // namespace nearjoin::sim

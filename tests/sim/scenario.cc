@@ -110,12 +110,15 @@ class Scenario {
     for (const Client& client : clients_) {
       if (client.user != nullptr) client.user->AskAgain();
     }
-    const auto is_satisfied = [](const Client& client) { return client.user == nullptr || client.user->satisfied(); };
+    const auto is_satisfied = [](const Client& client) {
+      return client.user == nullptr || client.user->satisfied();
+    };
     if (!world_.Await(kAnswerSeconds, [&] { return std::ranges::all_of(clients_, is_satisfied); })) {
       world_.Fail("a client never hears how its job ended");
     }
     world_.Await(kQuietSeconds, [] { return false; });
-    world_.Await(kWaitingSeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
+    world_.Await(kWaitingSeconds,
+                 [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
     auditor_.CheckNothingIsLeft();
     verdict.failure = world_.failure();
     for (const Hazard hazard : hazards_) {
@@ -476,10 +479,12 @@ Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {
 }
 
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {
-  return RunSeeds(first, count, enough_failures, [only](uint64_t seed) { return RunSeed(seed, nullptr, only); });
+  return RunSeeds(first, count, enough_failures,
+                  [only](uint64_t seed) { return RunSeed(seed, nullptr, only); });
 }
 
-Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, const std::function<Verdict(uint64_t)>& run) {
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures,
+               const std::function<Verdict(uint64_t)>& run) {
   for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) std::signal(signal, SayLastWords);
   Tally tally;
   std::mutex mutex;

@@ -34,7 +34,8 @@ struct Tally {
 };
 
 // On all cores. It starts no more seeds once `enough_failures` have failed.
-Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, const std::function<Verdict(uint64_t)>& run);
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures,
+               const std::function<Verdict(uint64_t)>& run);
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only = {});
 
 }  // namespace nearjoin::sim

@@ -36,10 +36,10 @@ TEST_F(Simulator, NoRestoreMoveOrLostMountBreaksAPromise) {
   Tally tally = RunSeeds(0, kSeeds, 5, [](uint64_t seed) { return RunEndingsSeed(seed); });
   ASSERT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED --endings";
   for (const char* situation :
-       {"COMMITTED", "CANCELLED", "FAILED", "SUPERSEDED", "UNKNOWN", "ENDED_BY_A_WITNESS", "DRAFTED_ON_A_BARE_MOUNT",
-        "HIDDEN_DURING_A_COMMIT", "CANCEL_WHILE_HIDDEN", "CLEANED_WHILE_HIDDEN", "RESTORED_TO_BEFORE_COMMITTED",
-        "RESTORED_TO_BEFORE_CANCELLED", "CANCEL_AFTER_A_RESTORE_WHILE_HIDDEN", "CLEANED_AFTER_A_RESTORE",
-        "PUBLISHED_AFTER_A_RESTORE"}) {
+       {"COMMITTED", "CANCELLED", "FAILED", "SUPERSEDED", "UNKNOWN", "ENDED_BY_A_WITNESS",
+        "DRAFTED_ON_A_BARE_MOUNT", "HIDDEN_DURING_A_COMMIT", "CANCEL_WHILE_HIDDEN", "CLEANED_WHILE_HIDDEN",
+        "RESTORED_TO_BEFORE_COMMITTED", "RESTORED_TO_BEFORE_CANCELLED", "CANCEL_AFTER_A_RESTORE_WHILE_HIDDEN",
+        "CLEANED_AFTER_A_RESTORE", "PUBLISHED_AFTER_A_RESTORE"}) {
     EXPECT_GE(tally.endings[situation], kSeeds / 150) << "too few seeds reach " << situation;
   }
 }

@@ -30,14 +30,17 @@ std::function<bool(Store&)> Putting(const std::string& url, std::string_view byt
 }  // namespace
 
 std::string StoreLink::UnansweredUrl() const {
-  return world_.timeline.now() - record_->unanswered.second < kUnansweredLatelySeconds ? record_->unanswered.first : "";
+  return world_.timeline.now() - record_->unanswered.second < kUnansweredLatelySeconds
+             ? record_->unanswered.first
+             : "";
 }
 
 void StoreLink::WithinDeadline(std::string_view verb, const std::string& url,
                                const std::function<void()>& step, const std::function<void()>& late) {
   const double began = world_.timeline.now();
   const std::string mount = url.substr(0, url.find('/', 1));
-  const double least = kStoreDeadlineSeconds * (record_->silent_mounts.contains(mount) ? kSilentMountShare : 1);
+  const double least =
+      kStoreDeadlineSeconds * (record_->silent_mounts.contains(mount) ? kSilentMountShare : 1);
   const double deadline = record_->patience.Seconds(least, began);
   const auto learn = [record = record_, &timeline = world_.timeline, began, deadline, mount, late] {
     record->silent_mounts.erase(mount);
@@ -106,7 +109,8 @@ WatchedStore& StoreLink::Reach(std::string_view verb, const std::string& url, bo
   WatchedStore& store = StoreAt(url);
   if (&store == machine_.own_disk.get()) return store;
   if (store.is_deleted && !writes) return world_.nowhere;
-  if (store.is_deleted) throw Error(ErrorKind::kInput, std::format("cannot {} {}: No such file or directory", verb, url));
+  if (store.is_deleted)
+    throw Error(ErrorKind::kInput, std::format("cannot {} {}: No such file or directory", verb, url));
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
     const Error error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
     world_.on_read_only(machine_, url, error);
@@ -180,8 +184,7 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
     return result;
   };
   const auto land_late = [&world = world_, &defects = machine_.defects, apply_to, &store = StoreAt(url)] {
-    if (defects.unmounted.empty() && defects.read_only.empty() && !defects.refusal &&
-        world.read_only.empty())
+    if (defects.unmounted.empty() && defects.read_only.empty() && !defects.refusal && world.read_only.empty())
       apply_to(store);
   };
   const auto pass_watchers = [&] { world_.around_write(machine_.address, url); };

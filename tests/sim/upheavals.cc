@@ -83,7 +83,8 @@ void Upheavals::BackUp(bool restores_state, bool restores_output) {
     todo.push_back({source, output, out});
     if (dice_.Chance(0.7)) todo.push_back({source, output, kOutputsUrl, {out}});
   } else {
-    for (const char* name : {"/_nearjoin", "/_data", "/_delta_log"}) todo.push_back({source, output, out + name});
+    for (const char* name : {"/_nearjoin", "/_data", "/_delta_log"})
+      todo.push_back({source, output, out + name});
     todo.push_back({source, output, out, {out + "/_nearjoin", out + "/_delta_log"}});
   }
   std::ranges::reverse(todo);
@@ -147,7 +148,8 @@ void Upheavals::MoveAway() {
   auditor_.NoteHidden();
   if (moves_++ == 0) world_.mounts[kOutputsUrl] = &NewFolder();
   Blow("the output is moved away");
-  world_.timeline.After(dice_.Chance(0.5) ? dice_.LogReal(0.005, 5) : dice_.Real(5, 40), [this] { MoveBack(); });
+  world_.timeline.After(dice_.Chance(0.5) ? dice_.LogReal(0.005, 5) : dice_.Real(5, 40),
+                        [this] { MoveBack(); });
 }
 
 // Whatever has been made in its place is deleted.
@@ -161,8 +163,10 @@ void Upheavals::MoveBack() {
 std::vector<Address> Upheavals::AnyMachines() {
   if (!stage_.commands.empty() && dice_.Chance(0.5)) return dice_.Pick(stage_.commands);
   Leadership lead;
-  const bool has_leader = ReadRecord(*world_.mounts.at(kStateUrl), std::string(kStateUrl) + "/leader.json", lead);
-  std::vector<Address> machines{has_leader && dice_.Chance(0.8) ? lead.address() : dice_.Pick(stage_.cluster)};
+  const bool has_leader =
+      ReadRecord(*world_.mounts.at(kStateUrl), std::string(kStateUrl) + "/leader.json", lead);
+  std::vector<Address> machines{has_leader && dice_.Chance(0.8) ? lead.address()
+                                                                : dice_.Pick(stage_.cluster)};
   if (stage_.has_janitor && dice_.Chance(0.5)) machines.emplace_back(kJanitor);
   return machines;
 }

@@ -7,13 +7,8 @@ constexpr uint32_t kRepeatMs = 1000;
 
 }  // namespace
 
-User::User(Runtime& runtime, Judge& judge, const Job& job, std::vector<Address> coordinators,
-           Habits habits)
-    : runtime_(runtime),
-      judge_(judge),
-      job_(job),
-      coordinators_(std::move(coordinators)),
-      habits_(habits) {}
+User::User(Runtime& runtime, Judge& judge, const Job& job, std::vector<Address> coordinators, Habits habits)
+    : runtime_(runtime), judge_(judge), job_(job), coordinators_(std::move(coordinators)), habits_(habits) {}
 
 void User::Start() {
   Ask();

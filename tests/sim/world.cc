@@ -186,21 +186,21 @@ void World::Propagate(Connection& connection, Message message) {
 }
 
 void World::Carry(Connection& connection, Message message, double seconds) {
-  timeline.After(
-      seconds, [this, &connection, message = std::move(message), sender = connection.from.process, drops = drops_]() mutable {
-        const Address& from = connection.from.address;
-        Machine& to = connection.to;
-        if (to.process == nullptr || drops != drops_) return;
-        to.messages += from == to.address ? 0 : 1;
-        connection.heard_at = timeline.now();
-        connection.heard_from = sender;
-        connection.heard_by = to.process;
-        timeline.Digest(Hash(to.address, message.ByteSizeLong()));
-        if (timeline.tracing()) timeline.Trace("{} -> {} {}", from, to.address, Describe(message));
-        on_delivery(to, message);
-        const double wait = from == to.address ? 0 : Charge(to, message);
-        to.process->Deliver(from, std::move(message), wait);
-      });
+  timeline.After(seconds, [this, &connection, message = std::move(message), sender = connection.from.process,
+                           drops = drops_]() mutable {
+    const Address& from = connection.from.address;
+    Machine& to = connection.to;
+    if (to.process == nullptr || drops != drops_) return;
+    to.messages += from == to.address ? 0 : 1;
+    connection.heard_at = timeline.now();
+    connection.heard_from = sender;
+    connection.heard_by = to.process;
+    timeline.Digest(Hash(to.address, message.ByteSizeLong()));
+    if (timeline.tracing()) timeline.Trace("{} -> {} {}", from, to.address, Describe(message));
+    on_delivery(to, message);
+    const double wait = from == to.address ? 0 : Charge(to, message);
+    to.process->Deliver(from, std::move(message), wait);
+  });
 }
 
 double World::SilentFor(const Address& from, const Machine& to) {

@@ -129,7 +129,8 @@ class WatchedStore : public MemoryStore {
   enum class Change { kCreated, kReplaced, kDeleted };
   std::vector<std::function<void(const std::string& url, Change)>> watchers;
   const Machine* writer = nullptr;  // Of the change that they are told of, if a machine made it.
-  bool is_deleted = false;  // Machines find it empty, and cannot write there. It keeps its files for the judge.
+  bool is_deleted =
+      false;  // Machines find it empty, and cannot write there. It keeps its files for the judge.
 
   void Put(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
@@ -186,7 +187,7 @@ class World {
   RealSizes real_sizes;
 
   WatchedStore store;
-  WatchedStore nowhere;  // It stays empty.
+  WatchedStore nowhere;             // It stays empty.
   std::list<WatchedStore> folders;  // That can be mounted.
   Mounts mounts;
   std::string read_only;  // A folder that takes no machine's writes.
