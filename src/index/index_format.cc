@@ -194,7 +194,9 @@ std::map<std::string, std::string> IndexProperties(const Outcome& outcome) {
           {kMovesProperty, absl::StrJoin(moves, ",")}};
 }
 
-bool HasEarlierFormat(const StoredIndex& index) { return index.manifest.format_version() < kIndexVersion; }
+bool HasEarlierFormat(const StoredIndex& index) {
+  return index.manifest.format_version() < kFirstUsableIndexVersion;
+}
 
 bool IsIntact(const StoredIndex& index) {
   uint64_t rows = 0;

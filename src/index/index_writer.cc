@@ -124,7 +124,7 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
 
   IndexManifest manifest = plan.index().manifest();
   // Joins must not rely on a snapshot that an earlier generation took.
-  if (manifest.format_version() == 0) manifest.set_format_version(kIndexVersion - 1);
+  if (manifest.format_version() == 0) manifest.set_format_version(kFirstUsableIndexVersion - 1);
   *manifest.mutable_base() = plan.base();
   if (!KeepsRuns(plan, findings)) {
     manifest.clear_largest_cut_bytes();
@@ -141,7 +141,7 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
     IndexManifest first;
     if (!ReadRecord(store, CompanionUrl(plan, kManifestFile), first))
       throw Error(ErrorKind::kInput, CompanionUrl(plan, kManifestFile) + " was just written, and is gone");
-    if (first.format_version() == kIndexVersion) manifest = std::move(first);
+    if (first.format_version() >= kFirstUsableIndexVersion) manifest = std::move(first);
   }
   Require(HasRowsOfEachFile(manifest), "an index to have read all rows of each base file");
   receipt.set_index_balance(TotalOf(manifest).hashes());

@@ -14,7 +14,8 @@ namespace nearjoin {
 // The format of each kind of record that has had only one.
 inline constexpr uint32_t kRecordVersion = 1;
 inline constexpr uint32_t kEndingVersion = 2;  // Of an outcome and an ending.
-inline constexpr uint32_t kIndexVersion = 5;   // Of an index's manifest, and so of its lists.
+inline constexpr uint32_t kIndexVersion = 6;   // Of an index's manifest, and so of its lists.
+inline constexpr uint32_t kFirstUsableIndexVersion = 5;
 
 struct DamagedRecord : Error {
   using Error::Error;
