@@ -95,13 +95,16 @@ def test_a_job_whose_upload_is_denied_lets_an_earlier_one_commit_and_goes_on_lat
 def test_a_job_does_not_end_while_its_upload_may_land(
     nearjoin, minio, start_cluster, small_tables, out, deleted
 ):
-    is_held, may_land = threading.Event(), threading.Event()
+    is_held, may_land, has_landed = threading.Event(), threading.Event(), threading.Event()
 
     def hold(exchange):
-        if is_last_upload(exchange):
-            is_held.set()
-            may_land.wait()
-        exchange.pass_on()
+        if not is_last_upload(exchange):
+            return exchange.pass_on()
+        is_held.set()
+        may_land.wait()
+        reply = exchange.ask_minio()
+        has_landed.set()
+        return exchange.answer(*reply)
 
     with s3_front(minio, hold) as env:
         try:
@@ -115,7 +118,6 @@ def test_a_job_does_not_end_while_its_upload_may_land(
             assert nearjoin.json("cancel", *job, code=UNAVAILABLE)["state"] == "running"
         finally:
             may_land.set()
-        wait_until(
-            lambda: pq.read_table(out.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 100
-        )
+        wait_until(has_landed.is_set)
         assert nearjoin.json("wait", *job)["result_rows"] == 100
+    assert pq.read_table(out.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 100
