@@ -65,7 +65,9 @@ def _photographs(share: Path) -> list[Path]:
     files = sorted(
         (file for file in share.rglob("*.jpg") if not file.is_symlink()), key=lambda f: f.stat().st_size
     )
-    by_picture = {str(file).partition("/contents/")[0].partition("_")[0]: file for file in files}
+    by_picture = {
+        str(file.relative_to(share)).partition("/contents/")[0].partition("_")[0]: file for file in files
+    }
     return sorted(by_picture.values())
 
 

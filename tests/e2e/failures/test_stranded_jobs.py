@@ -359,7 +359,9 @@ def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
 
 
 @needs_mounts
-def test_a_job_in_the_log_does_not_fail_under_a_leader_that_may_only_read(start_cluster, small_tables, tmp_path):
+def test_a_job_in_the_log_does_not_fail_under_a_leader_that_may_only_read(
+    start_cluster, small_tables, tmp_path
+):
     cluster, out = start_cluster(1, "--threads", 1, "--memory", "1G"), tmp_path / "out"
     leader = kill_leader_after(cluster, defects.A_LOG_ENTRY, [*small_tables, "--out", out], tmp_path)
     defects.mount_read_only(cluster, leader, out)
