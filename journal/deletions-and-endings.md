@@ -1,4 +1,4 @@
-# What proves each deletion and each ending
+# What proves each deletion and each ending (overruled by [the verdict](verdict.md))
 
 Any call may land late, so a deletion is safe only if its name is never needed again. This covers the C++ program's shared store.
 

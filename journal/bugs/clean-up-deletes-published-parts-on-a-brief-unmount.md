@@ -1,4 +1,4 @@
-# A committed job deleted its own parts if its share was away for a moment
+# A committed job deleted its own parts if its share was away for a moment (overruled by [the verdict](../verdict.md))
 
 **Found by** reading the withdrawal, then by a sweep of absences over the real program. It exited with 0, and the table's latest version had no files.
 

@@ -1,4 +1,4 @@
-# Endings that rested on a bare mount point
+# Endings that rested on a bare mount point (overruled by [the verdict](../verdict.md))
 
 **Found by** the simulator at `2475b0b`, in seeds 63413 and 6007. The other outputs were then searched for the same mistake.
 

@@ -1,4 +1,4 @@
-# A job was told as failed although it was, or could still be, published
+# A job was told as failed although it was, or could still be, published (overruled by [the verdict](../verdict.md))
 
 **Found by** independent tests of commits and of the manual, and one of clients' records.
 

@@ -1,4 +1,4 @@
-# A table's first job could be neither committed nor withdrawn
+# A table's first job could be neither committed nor withdrawn (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent test of the fixes to commits.
 

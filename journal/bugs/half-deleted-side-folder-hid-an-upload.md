@@ -1,4 +1,4 @@
-# A job that had lost its notes was still cancelled, and then published
+# A job that had lost its notes was still cancelled, and then published (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent test of [the first fix](lost-side-folder-hid-an-upload.md).
 

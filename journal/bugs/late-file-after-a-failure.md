@@ -1,4 +1,4 @@
-# A job could be reported as failed, and its `.parquet` file land later
+# A job could be reported as failed, and its `.parquet` file land later (overruled by [the verdict](../verdict.md))
 
 **Found by** a reading of the commit while the order of jobs was mended.
 

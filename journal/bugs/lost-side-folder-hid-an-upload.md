@@ -1,4 +1,4 @@
-# A job that had lost its side folder was cancelled, and then published
+# A job that had lost its side folder was cancelled, and then published (overruled by [the verdict](../verdict.md))
 
 **Found by** a reading of the withdrawal of a `.parquet` job.
 

@@ -1,4 +1,4 @@
-# A table that was moved passed for deleted
+# A table that was moved passed for deleted (overruled by [the verdict](../verdict.md))
 
 **Found by** a reading of [an earlier fix](restore-or-restart.md).
 

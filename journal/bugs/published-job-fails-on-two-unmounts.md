@@ -1,4 +1,4 @@
-# A published job ended as failed if its share was away twice
+# A published job ended as failed if its share was away twice (overruled by [the verdict](../verdict.md))
 
 **Found by** following a lead, with a sweep of two absences over a job without a cluster. It exits with 3, and the table has its whole result. A cluster's last try runs the same code.
 

@@ -1,4 +1,4 @@
-# An upload that could never land held up its job and the `cancel`
+# An upload that could never land held up its job and the `cancel` (overruled by [the verdict](../verdict.md))
 
 **Found by** a reading of the fixes for deleted outputs and damaged files.
 

@@ -1,4 +1,4 @@
-# `cancel` could not tell a restore from a restart, or a deletion from an absent share
+# `cancel` could not tell a restore from a restart, or a deletion from an absent share (overruled by [the verdict](../verdict.md))
 
 **Found by** independent tests of commits, takeovers and restores. The second row came from reading.
 
