@@ -216,7 +216,8 @@ class Records {
     if (HasEnded(status)) ledger_.End(status);
     if (!HasEnded(status) && ToError(status.failure()).kind() == ErrorKind::kUnavailable)
       throw ToError(status.failure());
-    return HasEnded(status);
+    // A file refers to no part, and remembers its job. So that can go without an ending.
+    return HasEnded(status) || (plan->spec().single_file() && given_up_.insert(RunIdOf(*plan)).second);
   }
 
   // Of a plan that was to be stored here. Its id is taken, or it is long overdue.
@@ -241,6 +242,7 @@ class Records {
         std::ranges::count(ledger_.QueuedJobs(), run.job_id()) > 0 ||
         !IsOlder(marker.modified_ms, request_.retention_ms))
       return false;
+    if (store_.Stat(VerdictUrl(run)) || OpenOutput(store_, run, pool_)->FindPublished()) return false;
     // Its plan may yet land.
     JobStatus ending = StatusOf(run);
     ending.set_state(JobStatus::SUPERSEDED);
@@ -254,7 +256,7 @@ class Records {
   const Ledger ledger_;
   Pool& pool_;
   std::optional<int64_t> store_now_ms_;
-  std::set<std::string> given_up_;  // The runs that a dry run would give up.
+  std::set<std::string> given_up_;  // The runs that are given up, and have no stored ending.
   std::vector<std::string> retired_;
 };
 

@@ -9,6 +9,7 @@
 #include "job/output.h"
 #include "job/verdicts.h"
 #include "plan/status.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -150,16 +151,13 @@ class Try {
         return std::nullopt;
       case Move::kCopyOutcome:
       case Move::kWriteAbort:
-        try {
-          if (read_.outcome == Word::kCommit && TakeWholePlan()) return ReadAgain();
-        } catch (const DamagedRecord& damage) {
-          NoteDamage(damage);  // Nothing could be published without the plan.
-        }
+        WriteVerdict();
+        return std::nullopt;
+      case Move::kDeleteParts:
+        output_->DeleteParts();
         output_->WriteVerdict(outcome_);
+        read_.refuses_verdict = false;
         ReadVerdictAndMarker();
-        if (!verdict_ && read_.has_marker)
-          throw Error(ErrorKind::kUnavailable,
-                      std::format("the job's verdict was written, yet is not in {}", plan_->spec().out()));
         return std::nullopt;
       case Move::kPublish:
         if (!output_->Publish()) return ReadAgain();
@@ -187,10 +185,39 @@ class Try {
     return Unknown();
   }
 
+  void WriteVerdict() {
+    try {
+      if (read_.outcome == Word::kCommit && TakeWholePlan()) return void(ReadAgain());
+    } catch (const DamagedRecord& damage) {
+      NoteDamage(damage);  // Nothing could be published without the plan.
+    }
+    Outcome verdict = outcome_;
+    if (read_.outcome == Word::kCommit && read_.history == Past::kOnlyLaterTurns)
+      *(verdict = Outcome()).mutable_status() = Superseded(outcome_.status());
+    const auto refusal = FaultOf([&] { output_->WriteVerdict(verdict); }, /*gives_up=*/true);
+    if (refusal && (read_.outcome != Word::kAbort || read_.kind == ending::Kind::kIceberg))
+      throw Error(*refusal);
+    ReadVerdictAndMarker();  // It may have landed all the same, and so may another's.
+    read_.refuses_verdict = refusal.has_value();
+    if (!refusal && !verdict_ && read_.has_marker)
+      throw Error(ErrorKind::kUnavailable,
+                  std::format("the job's verdict was written, yet is not in {}", plan_->spec().out()));
+  }
+
+  // A process without a cluster still reaches the folder in which it began. Its result must be where readers
+  // look.
+  void Hold() {
+    held_ = HoldOutput(store_, *plan_);
+    if (IsS3(plan_->spec().out()) || SeesOutput(*held_, *plan_) || !SeesOutput(store_, *plan_)) return;
+    held_.reset();
+    throw Error(ErrorKind::kUnavailable,
+                std::format("{} no longer leads to the folder in which the job began", plan_->spec().out()));
+  }
+
   void ReadHistory() {
     read_.history = Past::kNoAnswer;
     read_.parts = Parts::kUnchecked;
-    if (!held_) held_ = HoldOutput(store_, *plan_);
+    if (!held_) Hold();
     if (!output_) output_ = OpenOutput(*held_, *plan_, pool_);
     read_.history = output_->ReadHistory();
   }
@@ -265,7 +292,12 @@ class Try {
   }
 
   JobStatus Unknown() const {
-    return Waiting(outcome_.status(), fault_.value_or(UnseenOutputError(*plan_)), /*is_unknown=*/true);
+    const Error forgotten(ErrorKind::kInput,
+                          std::format("so many later jobs have written {} that it remembers no earlier one",
+                                      plan_->spec().out()));
+    const bool is_forgotten = read_.history == Past::kOnlyLaterTurns;
+    return Waiting(outcome_.status(), fault_.value_or(is_forgotten ? forgotten : UnseenOutputError(*plan_)),
+                   /*is_unknown=*/true);
   }
 
   // Another try may have ended the job and deleted its files, after which this one's own error would mislead.

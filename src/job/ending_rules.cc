@@ -20,7 +20,7 @@ Move WithoutOutput(const Reading& read) {
 Move UnderCommit(const Reading& read) {
   if (read.kind == Kind::kIceberg) return kEndOffered;
   if (read.history == Past::kLaterTurn) return kEndSuperseded;
-  if (!read.has_marker) return WithoutOutput(read);
+  if (!read.has_marker || read.history == Past::kOnlyLaterTurns) return WithoutOutput(read);
   if (read.parts == Parts::kUnchecked) return kCheckParts;
   if (read.parts == Parts::kFit) return kPublish;
   return read.kind == Kind::kTable ? kVoid : kUnknown;
@@ -35,7 +35,10 @@ Move NextMove(const Reading& read) {
   if (read.verdict == Word::kAbort) return kEndByVerdict;
   if (read.verdict == Word::kCommit) return UnderCommit(read);
   if (!read.has_marker) return WithoutOutput(read);
-  return read.outcome == Word::kDamaged ? kWriteAbort : kCopyOutcome;
+  if (read.refuses_verdict)
+    return read.outcome == Word::kAbort && read.kind != Kind::kIceberg ? kDeleteParts : WithoutOutput(read);
+  // The run has never been published, and a full footer could not show that later.
+  return read.outcome == Word::kDamaged || read.history == Past::kOnlyLaterTurns ? kWriteAbort : kCopyOutcome;
 }
 
 Proofs ProofsFor(const Evidence& seen) {

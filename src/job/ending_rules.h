@@ -11,7 +11,8 @@
 // - A verdict is written only beside the marker, or for a run that has ended uncommitted. It never changes.
 // - A run is published only under the verdict "commit", beside its marker, and on the version that was read.
 // - An ending is stored only on proof, before anyone hears it. Without proof the answer is "unknown".
-// - A file is deleted only on proof that no version needs it, and that none ever will.
+// - A file is deleted only on proof that no version needs it, and that none ever will. Only where the output
+//   takes no verdict is an outcome or an ending that aborts enough for the parts.
 //
 // Any number of tries may follow these rules at once, and each may pause anywhere.
 #pragma once
@@ -30,9 +31,9 @@ enum class Past : uint8_t {
   kNothing,
   kThisRun,
   kVoided,
-  kLaterTurn,  // It lacks the run, and a later turn has written the same rows.
-  // The output cannot be read or refuses a write, its log lacks the version that the run pinned, or its
-  // footer names only later jobs and has no room for more.
+  kLaterTurn,       // It lacks the run, and a later turn has written the same rows.
+  kOnlyLaterTurns,  // The same, but it is a full footer, which may have forgotten the run.
+  // The output cannot be read or refuses a write, or its log lacks the version that the run pinned.
   kNoAnswer,
 };
 
@@ -49,6 +50,7 @@ struct Reading {
   Word verdict = Word::kNone;
   bool has_marker = false;
   Parts parts = Parts::kUnchecked;  // The verdict's, against that history.
+  bool refuses_verdict = false;     // The last try at writing it has failed, as on a full disk.
 };
 
 enum class Move : uint8_t {
@@ -56,6 +58,7 @@ enum class Move : uint8_t {
   // After each of these writes, the try reads again.
   kCopyOutcome,
   kWriteAbort,
+  kDeleteParts,
   kPublish,
   kVoid,
   // Each of these is stored as the ending.

@@ -134,11 +134,9 @@ class FileOutput : public Output {
     }
     if (read_.submitted_us <= plan_.submitted_us() || read_.submitted_us == plan_.turn_version())
       return ending::Past::kNothing;
-    if (read_.jobs.size() < kJobsKept || TurnOf(read_.jobs.back()) < plan_.submitted_us())
-      return ending::Past::kLaterTurn;
-    throw Error(
-        ErrorKind::kInput,
-        std::format("{} later jobs have written {}, which remembers no earlier one", kJobsKept, url_));
+    const bool may_have_forgotten =
+        read_.jobs.size() >= kJobsKept && TurnOf(read_.jobs.back()) >= plan_.submitted_us();
+    return may_have_forgotten ? ending::Past::kOnlyLaterTurns : ending::Past::kLaterTurn;
   }
 
   std::optional<Outcome> ReadVerdict() const override {
@@ -156,6 +154,8 @@ class FileOutput : public Output {
     std::exchange(upload_, nullptr)->Finish();
     return true;
   }
+
+  void DeleteParts() const override { store_.DeleteFolder(PartRoot(plan_) + "/" + PartFolder(plan_)); }
 
   void DeleteLeftovers(ending::Told told) const override {
     if (!ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told}).parts_go) return;

@@ -212,6 +212,14 @@ void Ledger::PutInQueue(const std::string& job_id, const std::string& copy_of_pl
 std::vector<std::string> Ledger::QueuedJobs() const { return ListQueue(false); }
 std::vector<std::string> Ledger::OlderQueuedJobs() const { return ListQueue(true); }
 
+std::set<std::string> Ledger::KnownJobs() const {
+  std::set<std::string> jobs;
+  for (const char* folder : {"/queue", "/jobs"}) {
+    for (std::string& job_id : store_.ListNames(state_url_ + folder)) jobs.insert(std::move(job_id));
+  }
+  return jobs;
+}
+
 std::vector<std::string> Ledger::ListQueue(bool only_older) const {
   std::vector<std::string> jobs;
   for (const ObjectInfo& marker : store_.List(state_url_ + "/queue")) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -34,6 +35,8 @@ class Ledger {
   // False if its id no longer has that run's plan.
   bool Requeue(const Plan& plan) const;
   std::vector<std::string> QueuedJobs() const;
+  // All that have any record, if only the queue's copy of a plan.
+  std::set<std::string> KnownJobs() const;
   // Those that an earlier release accepted, whose markers do not show their turns.
   std::vector<std::string> OlderQueuedJobs() const;
   // If the job was accepted with an opening or without steps, this is its current plan.

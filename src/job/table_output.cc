@@ -23,6 +23,7 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
+#include "store/access.h"
 #include "store/url.h"
 #include "table/parquet/parquet_writer.h"
 
@@ -83,7 +84,10 @@ class TableOutput : public Output {
     });
   }
 
-  void Prepare() const override { delta::PutNotice(store_, url_); }
+  void Prepare() const override {
+    delta::PutNotice(store_, url_);
+    MakeAsOpenAsParent(std::format("{}/{}", url_, delta::kVerdictFolder));
+  }
 
   bool HasRows() const override { return delta::WouldReplaceRows(store_, url_, EmptyPublication()); }
 
@@ -129,6 +133,11 @@ class TableOutput : public Output {
     if (!lost || !delta::UndoIfBroken(store_, url_, RunIdOf(plan_), version_.value(), now_us / 1000))
       return std::nullopt;
     return VacuumedError(*lost);
+  }
+
+  void DeleteParts() const override {
+    const auto judge = [](const auto&... /*job*/) { return delta::Fate{.parts_go = true}; };
+    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), judge, pool_);
   }
 
   void DeleteLeftovers(ending::Told told) const override {

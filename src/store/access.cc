@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "store/deadline.h"
+#include "store/posix_files.h"
 #include "store/url.h"
 
 namespace nearjoin {
@@ -24,6 +25,19 @@ void Restrict(const std::string& folder, const std::string& file) {
 }
 
 }  // namespace
+
+void MakeAsOpenAsParent(const std::string& folder) {
+  if (IsS3(folder)) return;
+  WithDeadline(folder, [folder] {
+    struct stat parent{};
+    if (stat(folder.substr(0, folder.rfind('/')).c_str(), &parent) != 0 ||
+        (parent.st_mode & (S_IWGRP | S_IWOTH)) == 0 || mkdir(folder.c_str(), parent.st_mode & ALLPERMS) != 0)
+      return;
+    const bool has_group = lchown(folder.c_str(), -1, parent.st_gid) == 0;
+    const posix::Descriptor made(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+    if (has_group || (parent.st_mode & S_IWOTH) != 0) fchmod(made.fd(), parent.st_mode & ALLPERMS);
+  });
+}
 
 void KeepAsPrivateAs(const std::string& folder, const std::string& file) {
   if (!IsS3(file)) WithDeadline(file, [=] { Restrict(folder, file); });

@@ -6,9 +6,11 @@
 
 namespace nearjoin {
 
-HeldFolder::HeldFolder(const ServedRoots& served, std::string folder, const std::string& path)
-    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(path, O_PATH) {
+HeldFolder::HeldFolder(const ServedRoots& served, std::string folder)
+    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(folder_, O_PATH) {
   if (!opened_.is_open() && !posix::IsMissing(error_)) posix::Fail("open", folder_, error_);
+  if (!posix::StatusOf(posix::kHandles))
+    throw Error(ErrorKind::kUsage, std::format("{} cannot be written without /proc", folder_), "mount /proc");
 }
 
 bool HeldFolder::IsDeleted() const {
@@ -25,7 +27,7 @@ void HeldFolder::Naming(const std::function<void()>& call) const {
 }
 
 ObjectInfo HeldFolder::In(ObjectInfo object) const {
-  object.url = PathOf(object.url);
+  object.url = In(object.url);
   return object;
 }
 

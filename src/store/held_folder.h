@@ -14,13 +14,10 @@ namespace nearjoin {
 
 class HeldFolder {
  public:
-  // `path` leads to `folder` at present. If there is no such folder, calls find nothing and write nothing.
-  HeldFolder(const ServedRoots& served, std::string folder, const std::string& path);
+  // If there is no such folder, calls find nothing and write nothing.
+  HeldFolder(const ServedRoots& served, std::string folder);
 
-  const std::string& folder() const { return folder_; }
   bool IsDeleted() const;
-  // Of a URL within the folder.
-  std::string PathOf(const std::string& url) const { return handle_ + url.substr(folder_.size()); }
 
   // Calls a method of Store, with URLs within the folder.
   template <typename Method, typename... Arguments>
@@ -39,7 +36,7 @@ class HeldFolder {
   void Naming(const std::function<void()>& call) const;
 
  private:
-  std::string In(const std::string& url) const { return PathOf(url); }
+  std::string In(const std::string& url) const { return handle_ + url.substr(folder_.size()); }
   ObjectInfo In(ObjectInfo object) const;
   std::vector<Excerpts> In(std::vector<Excerpts> all) const;
   static auto In(const auto& other) { return other; }

@@ -65,11 +65,8 @@ class Schemes {
 struct Route {
   using Pick = Store& (Schemes::*)(const std::string&);
 
-  bool Reaches(const std::string& url) const {
-    return held && IsWithin(url, held->folder()) && !(lets_go && held->IsDeleted());
-  }
   bool Holds(const std::string& url) const {
-    return std::ranges::any_of(paths, std::bind_front(IsWithin, url)) && Reaches(url);
+    return std::ranges::any_of(paths, std::bind_front(IsWithin, url)) && !(lets_go && held->IsDeleted());
   }
 
   template <typename Method, typename... Arguments>
@@ -171,9 +168,8 @@ class RoutingStore final : public Store {
   std::shared_ptr<Store> Hold(const std::string& folder) override {
     if (IsS3(folder) || folder == "/") return Store::Hold(folder);
     return WithDeadline(folder, [folder, route = route_] {
-      const std::string path = route->Reaches(folder) ? route->held->PathOf(folder) : folder;
-      return std::make_shared<RoutingStore>(Route{
-          route->schemes, std::make_unique<HeldFolder>(route->schemes->served(), folder, path), {folder}});
+      return std::make_shared<RoutingStore>(
+          Route{route->schemes, std::make_unique<HeldFolder>(route->schemes->served(), folder), {folder}});
     });
   }
 
@@ -251,8 +247,8 @@ std::unique_ptr<Store> OpenStoreHolding(const std::vector<std::string>& paths) {
   if (!folder.has_relative_path()) return OpenStore();
   MakeDurable(folder);
   const auto schemes = std::make_shared<Schemes>(std::vector<std::string>());
-  return std::make_unique<RoutingStore>(Route{
-      schemes, std::make_unique<HeldFolder>(schemes->served(), folder, folder), paths, /*lets_go=*/true});
+  return std::make_unique<RoutingStore>(
+      Route{schemes, std::make_unique<HeldFolder>(schemes->served(), folder), paths, /*lets_go=*/true});
 }
 
 }  // namespace nearjoin

@@ -41,8 +41,14 @@ class UnreliableStore : public MemoryStore {
     throw Error(ErrorKind::kUnavailable, "no answer");
   }
   void Delete(const std::string& url) override {
+    if (url == taker_of_room) output_is_full = false;
     if (deletes_left-- == 0) throw Error(ErrorKind::kUnavailable, "killed");
     MemoryStore::Delete(url);
+  }
+
+  void DeleteFolder(const std::string& folder) override {
+    if (taker_of_room.starts_with(folder)) output_is_full = false;
+    MemoryStore::DeleteFolder(folder);
   }
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
@@ -56,6 +62,7 @@ class UnreliableStore : public MemoryStore {
   std::optional<ErrorKind> upload_fault;
   bool output_is_down = false;
   bool output_is_full = false;
+  std::string taker_of_room;  // The output is full until this is deleted.
   bool log_is_read_only = false;
   bool refuses_entries = false;  // Only new ones.
   std::function<bool()> land;    // The first entry or upload that was refused, which is still on its way.
@@ -247,7 +254,7 @@ TEST_F(EndingTest, OnlyAWitnessEndsAJobWithoutItsOutput) {
 TEST_F(EndingTest, ACancelIsStoredWhileItsOutputIsDownAndAWitnessEndsItAfterAWait) {
   const Plan plan = Submit("job");
   store.output_is_down = true;
-  EXPECT_TRUE(Propose(plan, JobStatus::CANCELLED, {.is_witness = true}).ending_is_unknown());
+  EXPECT_EQ(Propose(plan, JobStatus::CANCELLED, {.is_witness = true}).state(), JobStatus::RUNNING);
   EXPECT_EQ(ledger.ReadOutcome(plan).value().status().state(), JobStatus::CANCELLED);
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED, kWitness).state(), JobStatus::CANCELLED);
 }
@@ -262,6 +269,53 @@ TEST_F(EndingTest, ACancelFreesAFullDiskThatTakesNoVerdict) {
   CleanAfter(1, 0);
   EXPECT_EQ(ReadVerdict(store, plan).value().outcome().status().state(), JobStatus::CANCELLED);
   EXPECT_FALSE(SeesOutput(store, plan));
+}
+
+TEST_F(EndingTest, WithoutAWitnessAnAbortMakesRoomForItsVerdict) {
+  for (const std::string out : {"/out", "/out/file.parquet"}) {
+    const Plan plan = Submit(out.substr(out.rfind('/') + 1), out);
+    store.output_is_full = true;
+    store.taker_of_room = PartUrl(plan);
+    EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::CANCELLED);
+    EXPECT_TRUE(ReadVerdict(store, plan));
+  }
+}
+
+TEST_F(EndingTest, AFullFooterLeavesUnknownOnlyAJobThatMayHaveBeenInIt) {
+  const Plan undecided = Submit("undecided", "/files/out.parquet");
+  const Plan published = Submit("published", "/files/out.parquet");
+  ASSERT_EQ(Propose(published, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
+  for (int job = 0; job < 100; ++job)
+    End(Submit(std::format("later{}", job), "/files/out.parquet"), JobStatus::COMMITTED);
+  EXPECT_EQ(End(undecided, JobStatus::COMMITTED).state(), JobStatus::SUPERSEDED);
+  EXPECT_TRUE(Propose(published, JobStatus::COMMITTED, kWitness).ending_is_unknown());
+}
+
+TEST_F(EndingTest, CleanTakesNoCommittedJobThatHasLeftTheQueueForADraft) {
+  for (const bool has_verdict : {true, false}) {
+    const Plan plan = Submit(std::format("job{}", has_verdict));
+    Propose(plan, JobStatus::COMMITTED);
+    if (!has_verdict) store.Delete(VerdictUrl(plan));
+    ledger.Dequeue(plan.job_id());
+    ++store.now_ms;
+    End(Submit(std::format("later{}", has_verdict)), JobStatus::COMMITTED);
+    for (int round = 0; round < 2; ++round) CleanAfter(1, 0);
+    EXPECT_EQ(End(plan, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
+  }
+}
+
+TEST_F(EndingTest, CleanFreesAFileJobWithoutAClusterThatDiedAfterItsVerdict) {
+  Submission submission = SubmissionOf("job", "/files/out.parquet");
+  submission.state_url = LocalStateUrl(submission.spec);
+  const Plan plan = Admit(store, submission, pool)->plan;
+  store.Put(PartUrl(plan), "rows");
+  store.upload_fault = ErrorKind::kUnavailable;
+  ASSERT_TRUE(Propose(plan, JobStatus::COMMITTED).ending_is_unknown());
+  CleanAfter(1, 0, "/files/out.parquet");
+  EXPECT_THAT(store.List(PartRoot(plan)), IsEmpty());
+  EXPECT_FALSE(Ledger(store, plan.state_url()).ReadEnding(plan));
+  submission.nonce += 100;
+  EXPECT_TRUE(Admit(store, submission, pool)->is_new);
 }
 
 TEST_F(EndingTest, NothingEndsOrDeletesAJobWhileItsLogLacksThePinnedVersion) {

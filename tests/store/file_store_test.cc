@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "store/access.h"
 #include "store/store.h"
 #include "store/temporary_folder.h"
 #include "support/errors.h"
@@ -222,11 +223,21 @@ TEST_F(Files, AProcessHoldsTheFolderAboveItsOutputUntilThatIsDeleted) {
   const auto holding = OpenStoreHolding({out});
   fs::rename(root + "/share", root + "/covered");
   holding->Put(out + "/part", "");
-  holding->Hold(out)->Put(out + "/entry", "");
-  EXPECT_THAT(store->List(root), ElementsAre(At("/covered/new/out/entry"), At("/covered/new/out/part")));
+  EXPECT_FALSE(holding->Hold(out)->Stat(out + "/part"));  // That goes by the path.
+  EXPECT_THAT(store->List(root), ElementsAre(At("/covered/new/out/part")));
   store->DeleteFolder(root + "/covered");
   holding->Put(out + "/ending", "");
   EXPECT_THAT(store->List(root), ElementsAre(At("/share/new/out/ending")));
+}
+
+TEST_F(Files, AFolderThatAllJobsShareIsAsOpenAsItsParent) {
+  for (const auto mode : {fs::perms(0777), fs::perms(02770)}) {
+    store->DeleteFolder(root + "/shared");
+    fs::create_directory(root + "/shared");
+    fs::permissions(root + "/shared", mode);
+    MakeAsOpenAsParent(root + "/shared/new");
+    EXPECT_EQ(fs::status(root + "/shared/new").permissions(), mode);
+  }
 }
 
 TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {

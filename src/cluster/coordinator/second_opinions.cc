@@ -4,6 +4,7 @@
 #include <format>
 
 #include "job/input_paths.h"
+#include "job/ledger.h"
 #include "job/output.h"
 #include "job/turn.h"
 #include "plan/folders.h"
@@ -82,8 +83,7 @@ Detached SecondOpinions::CheckState() {
         runtime_.store().Expect(identity);
         has_polled_ = is_doubted_ = false;
         earlier_jobs_ = co_await scope_.Try(
-            [&store = runtime_.store(), jobs = state_url_ + "/jobs"] { return store.ListNames(jobs); },
-            Scope::Lane::kLease);
+            std::bind_front(&Ledger::KnownJobs, Ledger(runtime_.store(), state_url_)), Scope::Lane::kLease);
       }
     } catch (const Error& error) {
       state_fault_ = error;

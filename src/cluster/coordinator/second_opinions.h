@@ -6,7 +6,6 @@
 // Before the leader refuses a job, each standby drafts it too. One that succeeds takes over.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
@@ -49,7 +48,7 @@ class SecondOpinions {
   bool state_is_confirmed() const { return state_is_confirmed_; }
   // As in job/ending_rules.h.
   bool IsWitnessOf(const std::string& job_id) const {
-    return earlier_jobs_ && !std::ranges::binary_search(*earlier_jobs_, job_id);
+    return earlier_jobs_ && !earlier_jobs_->contains(job_id);
   }
   const std::optional<Error>& state_fault() const { return state_fault_; }
 
@@ -97,8 +96,7 @@ class SecondOpinions {
   bool is_doubted_ = false;
   bool state_is_confirmed_ = true;
   std::optional<Error> state_fault_;
-  std::optional<std::vector<std::string>>
-      earlier_jobs_;  // That the folder had when this process first read it.
+  std::optional<std::set<std::string>> earlier_jobs_;  // That the folder had when this process first read it.
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;

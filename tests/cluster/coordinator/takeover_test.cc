@@ -297,7 +297,10 @@ TEST_F(TakeoverTest, AJobWhoseLogIsShortStaysQueuedAndGoesOnByItself) {
   EXPECT_TRUE(CommitsWithin(70));
 }
 
-TEST_F(TakeoverTest, NoCancelEndsACommittedJobAfterItsRecordsDiskIsRolledBack) {
+// Whether the copy has the job only in its queue, as one of live records may.
+class RolledBackTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RolledBackTest, NoCancelEndsACommittedJob) {
   world.Crash("second");
   Queue(job);
   std::map<std::string, std::string> snapshot;
@@ -312,6 +315,7 @@ TEST_F(TakeoverTest, NoCancelEndsACommittedJobAfterItsRecordsDiskIsRolledBack) {
   world.store.watchers.clear();  // The auditor allows no restore.
   world.store.DeleteFolder(kStateUrl);
   for (const auto& [url, bytes] : snapshot) world.store.Put(url, bytes);
+  if (GetParam()) world.store.DeleteFolder(std::string(kStateUrl) + "/jobs");
   world.at("first").defects.down = job.spec.out();
   world.Start("first");
   world.timeline.RunFor(5);
@@ -336,6 +340,8 @@ TEST_F(TakeoverTest, ACancelAtOnceVoidsAJobThatHasLostItsPartsAfterItsVerdict) {
   EXPECT_TRUE(ledger.ReadEnding(job.id));
   EXPECT_FALSE(auditor.Published(job.id));
 }
+
+INSTANTIATE_TEST_SUITE_P(OnlyQueued, RolledBackTest, testing::Bool());
 
 TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
   Queue(job);
