@@ -194,11 +194,15 @@ def paused_after(nearjoin, pattern, *arguments, env=None, **options):
     return process
 
 
+def killed_at(nearjoin, pattern, *arguments):
+    process = paused_after(nearjoin, pattern, *arguments)
+    process.kill()
+    process.wait()
+
+
 def withdraw_a_first_job(nearjoin, join, out):
     """It loses a part after its verdict, so version 0 of its table has no result."""
-    job = paused_after(nearjoin, THE_VERDICT, *join, "--job-id", "first")
-    job.kill()
-    job.wait()
+    killed_at(nearjoin, THE_VERDICT, *join, "--job-id", "first")
     next(out.glob("data/first-*/*.pq")).unlink()
     assert nearjoin.json(*join, "--job-id", "first", code=None)["state"] == "failed"
     assert "WITHDRAW" in (out / f"_delta_log/{0:020}.json").read_text()

@@ -1,12 +1,13 @@
 """A job whose output is deleted, moved or away ends only on proof. Until then, its ending is unknown."""
 
 import shutil
+import signal
 import subprocess
 
 import defects
 import pytest
-from defects import A_LOG_ENTRY, THE_OUTCOME, THE_VERDICT, Before
-from harness import CANCELLED, UNAVAILABLE, USAGE, wait_until
+from defects import A_LOG_ENTRY, A_PART, THE_OUTCOME, THE_VERDICT, Before
+from harness import CANCELLED, INPUT, UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import read_rows
 from test_bad_nodes import needs_mounts
@@ -196,3 +197,40 @@ def test_a_job_names_a_share_that_hangs_while_its_file_is_put_together(start_clu
     assert str(share) in status_of(cluster)["store_fault"]
     switch.unlink()
     assert ending_of(cluster)["state"] == "committed"
+
+
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+@pytest.mark.parametrize("is_link", [False, True], ids=["folder", "link"])
+def test_a_job_without_a_cluster_reports_no_commit_that_its_path_does_not_show(
+    nearjoin, small_tables, tmp_path, name, is_link
+):
+    current, other = tmp_path / "current", tmp_path / "other"
+    nearjoin.run("join", *small_tables, "-k", 1, "--out", other / name)
+    (first := tmp_path / "first").mkdir()
+    if is_link:
+        current.symlink_to(first)
+    else:
+        first.rename(current)
+    join = ["join", *small_tables, "-k", 2, "--out", current / name, "--patience", 2]
+    job = defects.paused_after(nearjoin, A_PART, *join)
+    current.rename(tmp_path / "former")
+    other.rename(current)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) in (INPUT, UNAVAILABLE)
+    assert len(read_rows(current / name)) == 50
+
+
+def test_a_committed_job_that_left_the_queue_as_unknown_is_not_taken_for_a_draft(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    out, state = tmp_path / "out", tmp_path / "state"
+    cluster = start_cluster(1, *SMALL, "--state", state)
+    leader = kill_leader_after(cluster, A_LOG_ENTRY, [*small_tables, "--out", out], tmp_path)
+    away = out.rename(tmp_path / "away")
+    cluster.restart(leader)
+    assert_unknown(cluster)
+    away.rename(out)
+    nearjoin.run("join", *small_tables, "--out", out, "--cluster", cluster.file)
+    for _ in range(2):  # The first leaves it only its marker.
+        nearjoin.run("clean", "--out", out, "--state", state, "--retention", "0s", "--delete")
+    assert ask(cluster, "wait")["version"] == 0

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from defects import A_LOG_ENTRY, A_PART, Before, paused_after
+from defects import A_LOG_ENTRY, A_PART, THE_VERDICT, Before, killed_at, paused_after
 from harness import SUPERSEDED, USAGE
 from oracle import read_rows
 
@@ -30,9 +30,7 @@ def test_a_retry_of_a_committed_job_replaces_no_later_file(nearjoin, small_table
         for k, job in enumerate(["night-1", "night-10", "night"], 1)
     )
     if is_killed:
-        first = paused_after(nearjoin, "*/out.parquet", *monday)
-        first.kill()
-        first.wait()
+        killed_at(nearjoin, "*/out.parquet", *monday)
     else:
         nearjoin.run(*monday)
     run = nearjoin.json(*tuesday)["run_id"]
@@ -49,9 +47,7 @@ def test_a_retry_of_a_committed_job_replaces_no_later_file(nearjoin, small_table
 def test_a_job_that_is_killed_at_its_entry_stops_no_later_job(nearjoin, small_tables, tmp_path, moment):
     join = ["join", *small_tables, "--out", tmp_path / "out", "-k"]
     nearjoin.run(*join, 1)
-    job = paused_after(nearjoin, moment, *join, 2, "--job-id", "night")
-    job.kill()
-    job.wait()
+    killed_at(nearjoin, moment, *join, 2, "--job-id", "night")
     is_lost = isinstance(moment, Before)
     assert nearjoin.json(*join, 3)["version"] == (1 if is_lost else 2)
     nearjoin.run(*join, 2, "--job-id", "night", code=SUPERSEDED if is_lost else 0)
@@ -65,3 +61,29 @@ def test_an_option_of_zero_makes_another_job(nearjoin, small_tables, tmp_path, m
     nearjoin.run(*join, threshold, 0)
     nearjoin.run(*join, threshold, 0)
     assert "was used before, with other options" in nearjoin.run(*join, code=USAGE).stderr
+
+
+def test_clean_frees_a_file_job_that_was_killed_after_its_verdict(nearjoin, small_tables, tmp_path):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "-k"]
+    nearjoin.run(*join, 1)
+    killed_at(nearjoin, THE_VERDICT, *join, 2, "--job-id", "night")
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert list(out.parent.iterdir()) == [out]
+    nearjoin.run(*join, 2, "--job-id", "night")
+    assert len(read_rows(out)) == 100
+
+
+def test_a_hundred_later_jobs_keep_no_unfinished_one_from_ending(nearjoin, small_tables, tmp_path):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "--threads", 1, "-k"]
+    killed_at(nearjoin, A_PART, *join, 2, "--job-id", "killed")
+    slow = paused_after(nearjoin, A_PART, *join, 3, "--job-id", "slow")
+    for _ in range(100):
+        nearjoin.run(*join, 1)
+    slow.send_signal(signal.SIGCONT)
+    assert slow.wait(60) == SUPERSEDED
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert (list(out.parent.iterdir()), len(read_rows(out))) == ([out], 50)
+    nearjoin.run(*join, 2, "--job-id", "killed")
+    assert len(read_rows(out)) == 100

@@ -24,7 +24,9 @@ def put_back(backup, folder):
 
 
 @pytest.mark.parametrize("name", ["table", "file.parquet"])
-@pytest.mark.parametrize("backup", ["of a queued job", "of a bare plan", "of an outcome", "of the disk"])
+@pytest.mark.parametrize(
+    "backup", ["of a queued job", "of a bare plan", "of the queue alone", "of an outcome", "of the disk"]
+)
 def test_no_cancel_of_a_committed_job_succeeds_while_its_share_is_away(
     nearjoin, start_cluster, small_tables, tmp_path, name, backup
 ):
@@ -44,6 +46,8 @@ def test_no_cancel_of_a_committed_job_succeeds_while_its_share_is_away(
         shutil.copytree(state.rename(tmp_path / "backup"), state)
     else:
         shutil.copytree(state, tmp_path / "backup")
+    if backup == "of the queue alone":  # The copy passed `jobs` before the job was accepted.
+        shutil.rmtree(tmp_path / "backup/jobs/night")
     cluster.restart(leader)
     cluster.add_worker()
     ask(cluster, "wait")
@@ -89,9 +93,7 @@ def test_nothing_deletes_a_committed_file_before_the_log_is_back(
     join = ["join", *small_tables, "--out", out, "--partition"]
     if not is_first:
         nearjoin.run(*join, "day=1")
-    job = defects.paused_after(nearjoin, "*/plan.json", *join, "day=2", *NIGHT)
-    job.kill()
-    job.wait()
+    defects.killed_at(nearjoin, "*/plan.json", *join, "day=2", *NIGHT)
     shutil.copytree(out, backup)
     nearjoin.run(*join, "day=2", *NIGHT)
     nearjoin.run(*join, "day=3")

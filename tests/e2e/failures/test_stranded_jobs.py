@@ -318,6 +318,25 @@ def test_a_parquet_file_waits_for_room_that_can_be_freed(start_cluster, tmp_path
     assert ending_of(cluster)["state"] == "committed"
 
 
+@needs_mounts
+@pytest.mark.parametrize("name", ["table", "file.parquet"])
+def test_a_cancel_frees_the_disk_that_its_job_has_filled_also_after_a_restart(start_cluster, tmp_path, name):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    (leader,), (worker,) = cluster.coordinators, cluster.workers
+    inside = on_small_disk(cluster, tmp_path / "disk", 30)
+    (inside / "other").write_bytes(bytes(25 << 20))
+    job = ["join", *npy_tables(tmp_path, 10_000, 2000, 8), "-k", 100, "--out", tmp_path / "disk" / name]
+    submit(cluster, *job, "--block-rows", 500, *NIGHT)
+    wait_until(lambda: "No space left" in json.dumps(status_of(cluster)))
+    cluster.pause(worker)
+    inside = Path(f"/proc/{worker['pid']}/root{tmp_path}/disk")
+    with pytest.raises(OSError, match="No space left"):
+        (inside / "rest").write_bytes(bytes(30 << 20))
+    defects.restart_with(cluster, leader, launcher=["nsenter", "-t", str(worker["pid"]), "-m"])
+    assert ask(cluster, "cancel")["state"] == "cancelled"
+    wait_until(lambda: not any(inside.rglob("*.pq")))
+
+
 @pytest.mark.parametrize("meanwhile", ["another job", "less memory"])
 def test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file(
     nearjoin, small_tables, tmp_path, meanwhile

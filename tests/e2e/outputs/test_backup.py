@@ -201,9 +201,7 @@ def test_clean_gives_up_no_job_without_the_log(nearjoin, small_tables, tmp_path,
     (tmp_path / "state").mkdir()
     join = ["join", *small_tables, "--out", "nights", "--job-id"]
     nearjoin.run(*join, "first", "-k", 1)
-    job = defects.paused_after(nearjoin, "*/plan.json", *join, "second")
-    job.kill()
-    job.wait()
+    defects.killed_at(nearjoin, "*/plan.json", *join, "second")
     back_up_around(lambda: nearjoin.run(*join, "second"))
     shutil.rmtree("nights")
 
@@ -216,9 +214,7 @@ def test_clean_gives_up_no_job_without_the_log(nearjoin, small_tables, tmp_path,
 
 def test_a_refused_clean_gives_up_no_job(nearjoin, small_tables, tmp_path):
     join = ["join", *small_tables, "--out", tmp_path / "nights", "--job-id", "first"]
-    job = defects.paused_after(nearjoin, "*/plan.json", *join)
-    job.kill()
-    job.wait()
+    defects.killed_at(nearjoin, "*/plan.json", *join)
     (stray := tmp_path / "nights/log-being-restored").write_text("x")
     nearjoin.run("clean", "--out", tmp_path / "nights", "--retention", "0s", "--delete", code=USAGE)
     stray.unlink()
@@ -231,9 +227,7 @@ def first_job_in_the_backup(nearjoin, small_tables, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "state").mkdir()
     join = ["join", *small_tables, "--out", "nights", "--job-id", "first"]
-    job = defects.paused_after(nearjoin, "*/plan.json", *join)
-    job.kill()
-    job.wait()
+    defects.killed_at(nearjoin, "*/plan.json", *join)
     back_up_around(lambda: nearjoin.run(*join))
     shutil.rmtree("nights")
     return join

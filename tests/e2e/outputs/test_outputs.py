@@ -1,6 +1,8 @@
 """Partitions of an output, its list of files, one file from a cluster, and what a commit records."""
 
 import os
+import shutil
+import subprocess
 from pathlib import Path
 
 import duckdb
@@ -148,3 +150,15 @@ def test_a_writers_slow_clock_shortens_no_retention(nearjoin, join, tmp_path):
     for file in (tmp_path / "out").rglob("*"):
         os.utime(file, (1e9, 1e9))
     assert nearjoin.json("clean", "--out", tmp_path / "out", "--delete")["files"] == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can be another user")
+def test_the_first_verdict_shuts_no_user_out_of_a_shared_table(nearjoin, join, tmp_path):
+    nearjoin.run(*join, "-k", 1)
+    shutil.rmtree(tmp_path / "out/_data/.verdicts")  # As an earlier release left it.
+    subprocess.run(["chmod", "-R", "a+rwX", tmp_path / "out"], check=True)
+    nearjoin.run(*join, "-k", 2, umask=0o022)
+    as_nobody = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+    as_nobody += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    nearjoin.run(*join, "-k", 3, "--scratch-size", 0, launcher=as_nobody)
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
