@@ -152,6 +152,7 @@ class Records {
     // A cluster's job stays in the queue until a leader has put it in the history.
     for (const std::string& job_id : retired_)
       is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
+    for (const Plan& plan : forgotten_) Dequeue(store_, plan, pool_);
   }
 
  private:
@@ -216,8 +217,11 @@ class Records {
     if (HasEnded(status)) ledger_.End(status);
     if (!HasEnded(status) && ToError(status.failure()).kind() == ErrorKind::kUnavailable)
       throw ToError(status.failure());
-    // A file refers to no part, and remembers its job. So that can go without an ending.
-    return HasEnded(status) || (plan->spec().single_file() && given_up_.insert(RunIdOf(*plan)).second);
+    if (!plan->spec().single_file()) return HasEnded(status);
+    // A file refers to no part, and remembers its job. So all of that can go, even without an ending.
+    given_up_.insert(RunIdOf(*plan));
+    forgotten_.push_back(std::move(*plan));
+    return true;
   }
 
   // Of a plan that was to be stored here. Its id is taken, or it is long overdue.
@@ -256,7 +260,8 @@ class Records {
   const Ledger ledger_;
   Pool& pool_;
   std::optional<int64_t> store_now_ms_;
-  std::set<std::string> given_up_;  // The runs that are given up, and have no stored ending.
+  std::set<std::string> given_up_;  // By run, where no stored ending may say so.
+  std::vector<Plan> forgotten_;
   std::vector<std::string> retired_;
 };
 

@@ -182,7 +182,7 @@ TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) 
   store.now_ms = 2;
   Clean(store, {.out = Spec().out(), .now_ms = 2, .dry_run = false}, pool);
   EXPECT_THAT(store.List(WorkingFolder(plan)), IsEmpty());
-  EXPECT_EQ(ledger.ReadEnding(plan).value().state(), JobStatus::CANCELLED);
+  EXPECT_FALSE(ledger.ReadEnding(plan));
 }
 
 }  // namespace
