@@ -160,6 +160,7 @@ class Try {
         ReadVerdictAndMarker();
         return std::nullopt;
       case Move::kPublish:
+        RequireSamePath(*HoldOutput(store_, *plan_), *held_);
         if (!output_->Publish()) return ReadAgain();
         read_.history = Past::kThisRun;
         return std::nullopt;
@@ -191,6 +192,7 @@ class Try {
     } catch (const DamagedRecord& damage) {
       NoteDamage(damage);  // Nothing could be published without the plan.
     }
+    if (read_.outcome == Word::kCommit) RequireSamePath(*HoldOutput(store_, *plan_), *held_);
     Outcome verdict = outcome_;
     if (read_.outcome == Word::kCommit && read_.history == Past::kOnlyLaterTurns)
       *(verdict = Outcome()).mutable_status() = Superseded(outcome_.status());
@@ -204,14 +206,18 @@ class Try {
                   std::format("the job's verdict was written, yet is not in {}", plan_->spec().out()));
   }
 
-  // A process without a cluster still reaches the folder in which it began. Its result must be where readers
-  // look.
-  void Hold() {
-    held_ = HoldOutput(store_, *plan_);
-    if (IsS3(plan_->spec().out()) || SeesOutput(*held_, *plan_) || !SeesOutput(store_, *plan_)) return;
-    held_.reset();
+  // A folder that is held may lose its path, and a result must go where readers look.
+  void RequireSamePath(Store& by_path, Store& held) const {
+    if (IsS3(plan_->spec().out()) || SeesOutput(by_path, *plan_) || !SeesOutput(held, *plan_)) return;
     throw Error(ErrorKind::kUnavailable,
                 std::format("{} no longer leads to the folder in which the job began", plan_->spec().out()));
+  }
+
+  // A process without a cluster still reaches the folder in which it began.
+  void Hold() {
+    auto held = HoldOutput(store_, *plan_);
+    RequireSamePath(*held, store_);
+    held_ = std::move(held);
   }
 
   void ReadHistory() {

@@ -23,7 +23,6 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
-#include "store/access.h"
 #include "store/url.h"
 #include "table/parquet/parquet_writer.h"
 
@@ -84,10 +83,7 @@ class TableOutput : public Output {
     });
   }
 
-  void Prepare() const override {
-    delta::PutNotice(store_, url_);
-    MakeAsOpenAsParent(std::format("{}/{}", url_, delta::kVerdictFolder));
-  }
+  void Prepare() const override { delta::PutNotice(store_, url_); }
 
   bool HasRows() const override { return delta::WouldReplaceRows(store_, url_, EmptyPublication()); }
 

@@ -4,6 +4,7 @@
 
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "store/access.h"
 
 namespace nearjoin {
 
@@ -30,6 +31,8 @@ void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome) {
   verdict.set_pinned_version(plan.pinned_version());
   if (plan.has_turn_version()) verdict.set_turn_version(plan.turn_version());
   verdict.set_partition_value(plan.spec().partition().value());
+  if (!plan.spec().single_file())
+    MakeAsOpenAsParent(std::format("{}/{}", plan.spec().out(), delta::kVerdictFolder));
   store.PutIfAbsent(VerdictUrl(plan), ToJson(verdict));
 }
 

@@ -3,11 +3,15 @@
 #include <absl/strings/str_replace.h>
 
 #include "store/file_store.h"
+#include "store/url.h"
 
 namespace nearjoin {
 
+// Only O_DIRECTORY makes an automounter mount it.
 HeldFolder::HeldFolder(const ServedRoots& served, std::string folder)
-    : folder_(std::move(folder)), files_(OpenFileStore(served)), opened_(folder_, O_PATH) {
+    : folder_(std::move(folder)),
+      files_(OpenFileStore(served)),
+      opened_(folder_, O_PATH | (IsFolder(folder_) ? O_DIRECTORY : 0)) {
   if (!opened_.is_open() && !posix::IsMissing(error_)) posix::Fail("open", folder_, error_);
   if (!posix::StatusOf(posix::kHandles))
     throw Error(ErrorKind::kUsage, std::format("{} cannot be written without /proc", folder_), "mount /proc");

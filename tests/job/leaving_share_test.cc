@@ -155,6 +155,15 @@ TEST_P(LeavingShareTest, AJobIsCalledCommittedExactlyIfTheShareHasIt) {
   }
 }
 
+TEST_P(LeavingShareTest, NothingIsPublishedInAFolderThatLostItsPathDuringTheRehearsal) {
+  LeavingShare store;
+  const auto [plan, proposal] = FinishedAfterEarlierJobs(store);
+  store.calls_before = 2;  // The try holds the folder, and has found the marker there.
+  store.calls_away = kForGood;
+  EXPECT_EQ(EndingOf(store, plan, proposal), JobStatus::RUNNING);
+  EXPECT_FALSE(OpenOutput(store.shared, plan, pool)->FindPublished());
+}
+
 TEST_P(LeavingShareTest, NoCleanUpDeletesAPublishedPart) {
   MemoryStore before;
   const auto [plan, proposal] = FinishedAfterEarlierJobs(before);
