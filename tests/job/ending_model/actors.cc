@@ -157,7 +157,7 @@ void Stepper::BeginTry(Try& now, int job) {
   Files& files = state_.folders[now.folder].of[now.run];
   files.parts |= files.verdict == Word::kNone;
   if (world_.kind == Kind::kIceberg) return;
-  now.history = PastOf(Seen(now), now.run);
+  now.history = ShownPastOf(Seen(now), now.run);
   now.number = Seen(now).history.version();
 }
 
@@ -183,7 +183,7 @@ void Stepper::Lead(Leader& leader, int job) {
       state_.runs[now.run].turn = now.number + 1;
       return void(now = Next(now, kPutMarker));
     case kReadHistory:
-      now.history = world_.kind == Kind::kIceberg ? Past::kNothing : PastOf(folder, now.run);
+      now.history = world_.kind == Kind::kIceberg ? Past::kNothing : ShownPastOf(folder, now.run);
       if (Strikes(kAway)) now.history = Past::kNoAnswer;
       now.number = world_.kind != Kind::kIceberg ? folder.history.version() : 0;
       return void(now.call = kReadVerdict);
@@ -214,7 +214,8 @@ void Stepper::Decide(Leader& leader, Parts parts) {
                         .history = now.history,
                         .verdict = now.verdict,
                         .has_marker = parts != Parts::kUnchecked || Seen(now).of[now.run].marker,
-                        .parts = parts});
+                        .parts = parts,
+                        .refuses_verdict = std::exchange(now.was_refused, false)});
   moves_ |= 1U << static_cast<int>(move);
   const auto answer_of = [](Word word) {
     return word == Word::kCommit ? Answer::kCommitted : Answer::kUnchanged;
@@ -227,6 +228,9 @@ void Stepper::Decide(Leader& leader, Parts parts) {
     case Move::kWriteAbort:
       now.verdict = move == Move::kCopyOutcome ? now.outcome : Word::kAbort;
       now.call = kPutVerdict;
+      break;
+    case Move::kDeleteParts:
+      now.call = kDeleteParts;
       break;
     case Move::kPublish:
     case Move::kVoid:
@@ -295,7 +299,7 @@ void Stepper::Clean() {
   if (now.call == kReadVerdict) return Judge();
   // Only Python's sweep sees a catalog.
   const bool sees_history = world_.kind != Kind::kIceberg || choices_.Maybe();
-  now.history = sees_history ? PastOf(Seen(now), now.run) : Past::kNothing;
+  now.history = sees_history ? ShownPastOf(Seen(now), now.run) : Past::kNothing;
   if (Strikes(kAway)) now.history = Past::kNoAnswer;
   now.deletes_parts = now.history == Past::kThisRun && !IsCurrent(Seen(now).history, now.run);
   now.call = kReadVerdict;
@@ -329,7 +333,8 @@ void Stepper::Write(Try& now) {
     Say(is_sent_again ? "  and sends that twice" : "  and gets no answer");
     if (!is_sent_again) return void(now = {});
   }
-  Land(now);
+  now.was_refused = !is_cleaner && now.call == kPutVerdict && Strikes(kFullDisk);
+  if (!now.was_refused) Land(now);
   if (is_cleaner) return GoOnDeleting(now);
   switch (now.call) {
     case kPutMarker:
@@ -344,6 +349,7 @@ void Stepper::Write(Try& now) {
       break;
     }
     case kPutVerdict:
+    case kDeleteParts:
       now.call = kReadVerdict;
       now.verdict = Word::kNone;
       break;

@@ -25,13 +25,14 @@ enum Feature : uint32_t {
   kS3 = 1 << 8,  // No folder can be held.
   kRestoreState = 1 << 9,
   kRestoreOutput = 1 << 10,
-  kUpgrade = 1 << 11,   // A release without verdicts has left A queued, at any point.
-  kDamage = 1 << 12,    // To A's outcome.
-  kFullDisk = 1 << 13,  // It may refuse the verdict that `clean` writes.
+  kUpgrade = 1 << 11,      // A release without verdicts has left A queued, at any point.
+  kDamage = 1 << 12,       // To A's outcome.
+  kFullDisk = 1 << 13,     // It may refuse any verdict.
+  kShortFooter = 1 << 14,  // A file names only the job that wrote it.
   // These are mistakes outside the rules, for tests of the model.
-  kNoHold = 1 << 14,
-  kTurnsBeforeMarkers = 1 << 15,
-  kMarkerSentTwice = 1 << 16,
+  kNoHold = 1 << 15,
+  kTurnsBeforeMarkers = 1 << 16,
+  kMarkerSentTwice = 1 << 17,
 };
 
 struct World {

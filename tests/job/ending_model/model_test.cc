@@ -36,7 +36,7 @@ TEST(EndingModel, NoOrderOfCallsBreaksAPromise) {
   const uint32_t moves = ExpectAllToHold({
       kRival | kClean | kTwoLeaders,
       kRival | kClean | kLateWrites,
-      kRival | kClean | kPartitions,
+      kRival | kClean | kPartitions | kShortFooter,
       kRival | kClean | kUpgrade,
       kRival | kDroppedOnS3,
       kRival | kAway | kDeletion,
@@ -64,6 +64,7 @@ TEST(EndingModel, NorDoesAnyInLargerWorlds) {
                                     kRival | kClean | kRestoreBoth,
                                     kRival | kClean | kAway | kDeletion,
                                     kRival | kClean | kTwoLeaders | kLateWrites,
+                                    kRival | kClean | kTwoLeaders | kShortFooter | kFullDisk,
                                     kRival | kClean | kTwoLeaders | kRetry | kPartitions,
                                     kRival | kDroppedOnS3 | kLateWrites,
                                     kTwoLeaders | kBadStore | kRetry,

@@ -17,7 +17,8 @@ void Stepper::Tell(int run, Answer answer) {
 bool Stepper::MayStillCommit(int folder, int run) const {
   const Files& files = state_.folders[folder].of[run];
   const bool is_offered = world_.kind == Kind::kIceberg && files.verdict == Word::kCommit;
-  return (files.marker || is_offered) && files.verdict != Word::kAbort &&
+  const bool will_abort = files.verdict == Word::kNone && state_.records.outcome[run] == Word::kAbort;
+  return (files.marker || is_offered) && !will_abort && files.verdict != Word::kAbort &&
          PastOf(state_.folders[folder], run) == Past::kNothing && state_.records.plan[JobOf(run)] == run &&
          state_.runs[run].told == Answer::kNone && state_.records.ending[run] != Answer::kCommitted;
 }
@@ -89,7 +90,10 @@ void Stepper::RunAlone(int job) {
   const bool lacks_proof = (world_.kind == Kind::kIceberg || !home.history.Has(number)) &&
                            (!files.marker || (world_.kind != Kind::kTable && !files.parts) ||
                             (ending == Answer::kOffered && files.verdict == Word::kNone));
-  Require(Promise::kUnknownOnlyWithoutProof, is_answered || (state_.is_deleted && run.home == 0) ||
+  const bool may_be_forgotten =
+      files.verdict == Word::kCommit && ShownPastOf(home, number) == Past::kOnlyLaterTurns;
+  Require(Promise::kUnknownOnlyWithoutProof, is_answered || may_be_forgotten ||
+                                                 (state_.is_deleted && run.home == 0) ||
                                                  ((state_.is_restored || Has(kUpgrade)) && lacks_proof));
 }
 

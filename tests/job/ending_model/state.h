@@ -95,6 +95,7 @@ struct Try {
   Word verdict = Word::kNone;
   Answer ending = Answer::kNone;
   bool is_by_witness = false;  // That ending.
+  bool was_refused = false;    // Its verdict.
   bool deletes_verdict = false;
   bool deletes_parts = false;
 

@@ -41,6 +41,8 @@ class Stepper {
   // stores.cc
   const Folder& Seen(const Try& now) const;
   Past PastOf(const Folder& folder, int run) const;
+  // What an actor can read of that.
+  Past ShownPastOf(const Folder& folder, int run) const;
   bool AreRivals(int one, int other) const { return JobOf(one) == JobOf(other) || !state_.are_apart; }
   bool IsCurrent(const History& history, int run) const;
   void Land(const Try& write);

@@ -30,6 +30,13 @@ Past Stepper::PastOf(const Folder& folder, int run) const {
   return Past::kNothing;
 }
 
+Past Stepper::ShownPastOf(const Folder& folder, int run) const {
+  const bool is_forgetful = world_.kind == Kind::kFile && Has(kShortFooter);
+  const Past past = PastOf(folder, run);
+  return is_forgetful && past != Past::kNothing && !IsCurrent(folder.history, run) ? Past::kOnlyLaterTurns
+                                                                                   : past;
+}
+
 bool Stepper::IsCurrent(const History& history, int run) const {
   for (int other = 0; other < kRuns; ++other) {
     if (AreRivals(run, other) && history.place[other] > history.place[run]) return false;
