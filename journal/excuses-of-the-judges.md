@@ -30,6 +30,42 @@ opinion of another job's output. Jobs that write elsewhere are no longer held to
 Both judges now know a `WITHDRAW` version, which must change no rows. At first they excused any number. Now each must name a job of that output that did not commit,
 and none twice. The fault run allows one `SET TBLPROPERTIES` for each refresh that hides rows.
 
+Two more checks were wrong, and each was replaced by one that checks more. Both seeds pass with the same draws and the same product.
+
+| Seed | What the judge did | Now |
+|---|---|---|
+| 43742 of `a448d2e4` | It took a refused job for finished while a second client was yet to submit it. The jobs that followed it got only a client's 30 s | It waits for that retry, within the same 300 s, and holds those jobs to the same limits |
+| 21983 of 0.3.0 | It threw when `clean` ended a dead draft just after another run had got the id | It goes by the run that has the id, and also checks records such as `ending.2.json` |
+
+Seed 64592 of 0.3.0 was the product's fault. A worker that was 64 times slower spent 78 s on one tile, and its first loads waited behind that. A load excused a holder's
+other stripes for as long as it lasted, so that stripe got no copy. With a late and overtaken load no excuse, the three jobs end at 204 s, where they had missed 306 s.
+
+The verdict made no excuse of these seeds needless. A job that is accepted on a bare mount point still fails.
+
+## The simulator's endings
+
+On 0.3.0, these seeds showed a job called failed or superseded although its output had it, answers that changed after a restore, and commits on a bare mount point.
+In the first versions of the verdict they found the following, which the model could not, since none lies in the rules.
+
+| Fault | Seeds |
+|---|---|
+| A report with a NaN never equalled itself, so a try went round for ever | 18 of 1,500 in the first series |
+| A job without its marker was called superseded by whatever folder had its path | 1 in 100 |
+| A draft read one folder and marked another, and then awaited a version for good | 1 in 1,300 |
+| `clean` deleted a marker that was written after its listing | 1 in 2,000 |
+| A job without a cluster that had published was called failed, cancelled or superseded once its output was deleted | 1 in 5,000 |
+| `cancel` dequeued a job whose parts were lost just before it would have been voided | 1 in 12,000 |
+
+| Allowance | Its cause |
+|---|---|
+| A job fails or is refused, if its output was hidden, deleted or restored since it was sent | Its parts or its marker are out of reach |
+| An answer changes, if a restore took all its records | The manual says so. For `--state` alone, that must be a witness's answer |
+| A job without a cluster that gave up while its output was away goes on in a rerun | It could record that nowhere, and is like one that was killed |
+| Such a job for a file is superseded by a later job in the folder that replaced its own | It cannot tell lost records from those that its twin has tidied. It has published nothing |
+| Such a job is cancelled, fails or is unknown under `clean --retention 0s` | That gives up every job without a cluster |
+| A job whose output is gone is unknown under a later leader | One that never saw the marker may only lack the mount |
+| The two [open leads](open-leads.md) on a restore of `--state` | Neither changes a row |
+
 ## Other checks
 
 | Check | State |

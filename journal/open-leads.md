@@ -5,10 +5,12 @@ Independent tests and the simulator gave these. None has had a fix tried.
 **Endings and records**
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
+- A `.parquet` job whose files workers opened stays unknown if `--state` is restored to before its real plan, between its verdict and its commit. `cancel` dequeues it.
+- A job that a witness failed is reported as cancelled if `--state` is then restored. The verdict that the clean-up wrote does not know the reason.
+- With `clean --retention 0s`, a job without a cluster that is just being accepted may fail for its marker, where a later one is cancelled.
 
 **Checks**
 
-- Seed 43742 fails at `a448d2e4`. By its trace, the judge starts the clients' 30 s while a refused job awaits its retry, and the last job is then sound at 98%.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
 
 **Clients and inputs**
