@@ -97,10 +97,11 @@ BUGS = [
     ),
     Bug(
         "leftovers deleted without the word of the log",
-        "src/job/ending_rules.cc",
-        "return {.unneeded_parts_go = true,",
-        "return {.parts_go = !has_ended, .unneeded_parts_go = true,",
+        "src/delta/clean.cc",
+        "    log.Retain(log.VersionOf(job_id)",
+        "    if (std::ranges::any_of(files, IsJobMarker)) log.Retain(log.VersionOf(job_id)",
         "records-lost",
+        in_fault_run=True,
     ),
     Bug(
         "a job in the log that is committed only while it has its marker",
