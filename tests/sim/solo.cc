@@ -30,7 +30,9 @@ class Command : public Node {
 
   void Receive(const Address& /*from*/, Message message) override {
     const Response& response = message.response();
-    if (response.has_failure() || response.job().state() > JobStatus::RUNNING) return on_end_(response);
+    if (response.has_failure() || response.job().state() > JobStatus::RUNNING ||
+        response.job().ending_is_unknown())
+      return on_end_(response);
     if (response.has_job()) {
       next_.mutable_request()->mutable_watch()->set_job_id(response.job().job_id());
       next_.mutable_request()->mutable_watch()->set_wait_ms(1000);
@@ -155,8 +157,11 @@ class Solo {
 
   void CheckEnd(Shell& shell, const Response& response) {
     const auto is_twin = [&](const Shell& other) { return &other != &shell && other.job.id == shell.job.id; };
-    if (static_cast<ErrorKind>(response.job().failure().kind()) == ErrorKind::kUnavailable &&
-        std::ranges::any_of(shells_, is_twin)) {
+    // Either exits with 4, which only a twin that has ended the job and deleted its records may cause.
+    const bool says_retry =
+        response.job().ending_is_unknown() ||
+        static_cast<ErrorKind>(response.job().failure().kind()) == ErrorKind::kUnavailable;
+    if (says_retry && std::ranges::any_of(shells_, is_twin)) {
       return world_.timeline.After(0, [this, &shell] { Rerun(shell); });
     }
     const JobStatus::State state = response.has_job() ? response.job().state() : JobStatus::FAILED;
