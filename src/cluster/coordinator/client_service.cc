@@ -353,7 +353,8 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
   const std::string& job_id = cancel.job_id();
   ValidateJobId(job_id);
   // The real state folder may have this job too, and would never learn of the cancel.
-  if (!cancel.has_spec() && MayLackShares() && !HasEnded(co_await Watch(job_id, 0, false))) {
+  if (!cancel.has_spec() && MayLackShares() && !HasEnded(co_await Watch(job_id, 0, false)) &&
+      !co_await opinions_.ReadConfirmation().Within(scope_.life())) {
     throw Error(
         ErrorKind::kUsage,
         std::format("job '{}' is not accepted yet: {}", job_id, UnconfirmedError(queue_.state_url()).what()),

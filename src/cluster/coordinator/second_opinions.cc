@@ -17,6 +17,8 @@ namespace {
 // point.
 constexpr const char* kUnsure = "unsure";
 
+std::string ConfirmationUrl(const std::string& state_url) { return IdentityUrl(state_url) + ".confirmed"; }
+
 }  // namespace
 
 void SecondOpinions::Receive(const Address& from, const Message& message) {
@@ -67,7 +69,7 @@ Detached SecondOpinions::CheckState() {
   OpinionQuestion question;
   question.set_url(IdentityUrl(state_url_));
   // The note lets a later coordinator answer for the folder's jobs while no worker is up.
-  const std::string note_url = question.url() + ".confirmed";
+  const std::string note_url = ConfirmationUrl(state_url_);
   std::string identity;
   for (state_is_confirmed_ = false;; co_await scope_.Sleep(kRenewSeconds)) {
     const auto read = [=, &store = runtime_.store().unguarded(), state_url = state_url_,
@@ -103,6 +105,12 @@ Detached SecondOpinions::CheckState() {
   is_doubted_ = false;
   if (!std::exchange(state_is_confirmed_, true))
     co_await scope_.Insist([&store = runtime_.store(), note_url] { store.Put(note_url, ""); });
+}
+
+Future<bool> SecondOpinions::ReadConfirmation() {
+  const bool is_noted = co_await scope_.Try(
+      [&store = runtime_.store(), url = ConfirmationUrl(state_url_)] { return store.Stat(url).has_value(); });
+  co_return state_is_confirmed_ |= is_noted;
 }
 
 void SecondOpinions::DoubtState(const Error& cause) {

@@ -343,6 +343,24 @@ TEST_F(TakeoverTest, ACancelAtOnceVoidsAJobThatHasLostItsPartsAfterItsVerdict) {
 
 INSTANTIATE_TEST_SUITE_P(OnlyQueued, RolledBackTest, testing::Bool());
 
+TEST_F(TakeoverTest, AStandbyThatNoWorkerHasReachedCancelsAnAcceptedJob) {
+  const std::string note = std::string(kStateUrl) + "/identity.confirmed";
+  Queue(job);
+  world.cuts.push_back({workers, {"second"}});
+  // It starts before the first has had the folder confirmed.
+  world.Crash("second");
+  world.store.Delete(note);
+  world.Start("second");
+  world.timeline.RunFor(10);
+  world.store.Put(note, "");
+  TakeOver();
+  world.timeline.RunFor(1);
+  Request request;
+  request.mutable_cancel()->set_job_id(job.id);
+  const Response response = Ask("second", request, 3);
+  EXPECT_EQ(response.job().state(), JobStatus::CANCELLED) << response.DebugString();
+}
+
 TEST_F(TakeoverTest, AJobThatAnotherLeaderHasEndedIsNotShownAsUnfinished) {
   Queue(job);
   Outcome outcome;
