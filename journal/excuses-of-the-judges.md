@@ -37,6 +37,9 @@ Two more checks were wrong, and each was replaced by one that checks more. Both 
 | 43742 of `a448d2e4` | It took a refused job for finished while a second client was yet to submit it. The jobs that followed it got only a client's 30 s | It waits for that retry, within the same 300 s, and holds those jobs to the same limits |
 | 21983 of 0.3.0 | It threw when `clean` ended a dead draft just after another run had got the id | It goes by the run that has the id, and also checks records such as `ending.2.json` |
 
+The simulated command without a cluster did not know the answer "unknown", and hung in seed 3599. It now exits as the real one does, which only a twin that has
+ended the job may cause.
+
 Seed 64592 of 0.3.0 was the product's fault. A worker that was 64 times slower spent 78 s on one tile, and its first loads waited behind that. A load excused a holder's
 other stripes for as long as it lasted, so that stripe got no copy. With a late and overtaken load no excuse, the three jobs end at 204 s, where they had missed 306 s.
 
@@ -55,6 +58,7 @@ In the first versions of the verdict they found the following, which the model c
 | `clean` deleted a marker that was written after its listing | 1 in 2,000 |
 | A job without a cluster that had published was called failed, cancelled or superseded once its output was deleted | 1 in 5,000 |
 | `cancel` dequeued a job whose parts were lost just before it would have been voided | 1 in 12,000 |
+| A standby that had started before `--state` was confirmed refused to cancel an accepted job. That is older than the verdict | 1 in 25,000 |
 
 | Allowance | Its cause |
 |---|---|
@@ -62,7 +66,7 @@ In the first versions of the verdict they found the following, which the model c
 | An answer changes, if a restore took all its records | The manual says so. For `--state` alone, that must be a witness's answer |
 | A job without a cluster that gave up while its output was away goes on in a rerun | It could record that nowhere, and is like one that was killed |
 | Such a job for a file is superseded by a later job in the folder that replaced its own | It cannot tell lost records from those that its twin has tidied. It has published nothing |
-| Such a job is cancelled, fails or is unknown under `clean --retention 0s` | That gives up every job without a cluster |
+| Such a job is cancelled, fails, is unknown or is not found under `clean --retention 0s` | That gives up every job without a cluster |
 | A job whose output is gone is unknown under a later leader | One that never saw the marker may only lack the mount |
 | The two [open leads](open-leads.md) on a restore of `--state` | Neither changes a row |
 

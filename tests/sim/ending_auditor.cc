@@ -193,9 +193,9 @@ bool EndingAuditor::MayStillCommit(const std::string& run_id) const {
 void EndingAuditor::CheckDeletion(WatchedStore& folder, const std::string& url) {
   const bool is_by_clean = world_.store.writer->address == kJanitor;
   if (is_by_clean && NameOf(url) == kJobMarkerName) {
-    // With no retention, it takes the draft of a job without a cluster for a dead one.
+    // With no retention, it takes any unfinished job without a cluster for a dead one, drafts too.
     const std::string run_id = RunInPath(url, "/_data/");
-    runs_[run_id].was_given_up |= JobOf(run_id).is_local && clean_gives_up_ && !Recorded(run_id, "outcome");
+    runs_[run_id].was_given_up |= JobOf(run_id).is_local && clean_gives_up_ && !Recorded(run_id, "ending");
   }
   if (url != out_ && !url.ends_with(".pq")) return;
   if (LiveFiles(folder).contains(url))
@@ -317,7 +317,11 @@ void EndingAuditor::Hear(const Address& /*from*/, const std::string& job_id, con
   if ((response.has_job() || response.has_failure()) && !IsFinal(job.last_answer)) job.last_answer = response;
   if (response.has_failure()) {
     // Without a cluster, the records come and go with the output.
-    const bool is_excused = job.may_be_lost || (job.met_upheaval && (job.is_local || !was_accepted));
+    const bool was_given_up = job.is_local && std::ranges::any_of(runs_, [&](const auto& run) {
+                                return JobOfRunId(run.first) == job_id && run.second.was_given_up;
+                              });
+    const bool is_excused =
+        was_given_up || job.may_be_lost || (job.met_upheaval && (job.is_local || !was_accepted));
     if (!is_excused) world_.Fail(std::format("{} is refused: {}", job_id, response.failure().message()));
   }
   if (!response.has_job()) return;
@@ -348,7 +352,7 @@ void EndingAuditor::CheckEnding(const Command& job, const JobStatus& status) {
     require(job.is_cancelled || (job.is_local && clean_gives_up_) || run.reason_may_change,
             "nobody asked for that");
   } else if (state == JobStatus::FAILED) {
-    require(job.met_upheaval ||
+    require(job.met_upheaval || run.lost_real_plan ||
                 (job.is_local && clean_gives_up_ && (run.was_given_up || history.voided.contains(run_id))) ||
                 BlamesCrashes(status.failure(), job.crashes_before),
             "for no good cause: " + status.failure().message());
