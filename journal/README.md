@@ -71,6 +71,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Fields of structs, and IN a list](fields-and-lists.md)
 - [One table of marks for managed folders](managed-folders.md)
 - [Checksums: a chain from the footer to each page](checksums.md)
+- [One verdict ends each job](verdict.md)
 - [What proves each deletion and each ending](deletions-and-endings.md)
 - [What the checks cost](cost-of-the-checks.md)
 - [Leads that nobody has followed](open-leads.md)
