@@ -11,6 +11,7 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Checks**
 
+- Seed 6378 fails at `dcf2c93d`. Three joins with forced passes and tiles of about a second go on steadily, but the third is at 55% after 300 s. They had kept six uneven workers busy for 800 s in all.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
 
 **Clients and inputs**
