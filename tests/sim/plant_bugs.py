@@ -120,8 +120,8 @@ BUGS = [
     Bug(
         "a try that does not hold its folder",
         "src/job/ending.cc",
-        "    held_ = HoldOutput(store_, *plan_);",
-        '    held_ = store_.Hold("/elsewhere");',
+        "held_ = std::move(held);",
+        'held_ = store_.Hold("/elsewhere");',
         ENDINGS,
     ),
     Bug(
