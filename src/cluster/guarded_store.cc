@@ -46,6 +46,7 @@ void GuardedStore::CheckIdentity() {
 
 std::shared_ptr<Store> GuardedStore::Hold(const std::string& folder) {
   const auto held = store_.Hold(folder);
+  if (held.get() == &store_) return Store::Hold(folder);
   const auto view = std::make_shared<GuardedStore>(*held, state_url_, role_);
   view->held_ = held;
   const std::lock_guard lock(mutex_);

@@ -129,7 +129,10 @@ class Try {
     const auto follow_rules = [&] {
       if (read_.history == Past::kNoAnswer) ReadHistory();
       ReadVerdictAndMarker();
-      while (!status) status = Make(ending::NextMove(read_));
+      while (!status) {
+        RequireSamePath();
+        status = Make(ending::NextMove(read_));
+      }
     };
     const auto fault = FaultOf(follow_rules, /*gives_up=*/true);
     if (!fault) return *status;
@@ -160,7 +163,6 @@ class Try {
         ReadVerdictAndMarker();
         return std::nullopt;
       case Move::kPublish:
-        RequireSamePath(*HoldOutput(store_, *plan_), *held_);
         if (!output_->Publish()) return ReadAgain();
         read_.history = Past::kThisRun;
         return std::nullopt;
@@ -192,7 +194,6 @@ class Try {
     } catch (const DamagedRecord& damage) {
       NoteDamage(damage);  // Nothing could be published without the plan.
     }
-    if (read_.outcome == Word::kCommit) RequireSamePath(*HoldOutput(store_, *plan_), *held_);
     Outcome verdict = outcome_;
     if (read_.outcome == Word::kCommit && read_.history == Past::kOnlyLaterTurns)
       *(verdict = Outcome()).mutable_status() = Superseded(outcome_.status());
@@ -206,17 +207,22 @@ class Try {
                   std::format("the job's verdict was written, yet is not in {}", plan_->spec().out()));
   }
 
-  // A folder that is held may lose its path, and a result must go where readers look.
-  void RequireSamePath(Store& by_path, Store& held) const {
-    if (IsS3(plan_->spec().out()) || SeesOutput(by_path, *plan_) || !SeesOutput(held, *plan_)) return;
-    throw Error(ErrorKind::kUnavailable,
-                std::format("{} no longer leads to the folder in which the job began", plan_->spec().out()));
+  Error MovedError() const {
+    return {ErrorKind::kUnavailable,
+            std::format("{} no longer leads to the folder in which the job began", plan_->spec().out())};
   }
 
-  // A process without a cluster still reaches the folder in which it began.
+  // What was read and written counts only if readers still find it. To tell an ending is a move too.
+  void RequireSamePath() const {
+    if (HoldOutput(*held_, *plan_) != held_ || FileBehindLinks(plan_->spec().out()) != target_)
+      throw MovedError();
+  }
+
   void Hold() {
+    target_ = FileBehindLinks(plan_->spec().out());
     auto held = HoldOutput(store_, *plan_);
-    RequireSamePath(*held, store_);
+    // A process without a cluster still reaches the folder in which it began, and waits for that to return.
+    if (!IsS3(target_) && !SeesOutput(*held, *plan_) && SeesOutput(store_, *plan_)) throw MovedError();
     held_ = std::move(held);
   }
 
@@ -325,6 +331,7 @@ class Try {
   const Ledger ledger_{store_, plan_->state_url()};
   std::optional<Plan> whole_plan_;
   std::shared_ptr<Store> held_;
+  std::string target_;  // Where the output led then, if it is a link.
   std::unique_ptr<Output> output_;
 
   ending::Reading read_{

@@ -22,6 +22,14 @@ bool HeldFolder::IsDeleted() const {
   return fstat(opened_.fd(), &status) == 0 && status.st_nlink == 0;
 }
 
+bool HeldFolder::IsSameAs(const HeldFolder& other) const {
+  if (!opened_.is_open()) return !other.opened_.is_open();
+  struct stat own{};
+  struct stat theirs{};
+  return fstat(opened_.fd(), &own) == 0 && fstat(other.opened_.fd(), &theirs) == 0 &&
+         own.st_dev == theirs.st_dev && own.st_ino == theirs.st_ino;
+}
+
 void HeldFolder::Naming(const std::function<void()>& call) const {
   try {
     call();

@@ -18,6 +18,8 @@ class HeldFolder {
   HeldFolder(const ServedRoots& served, std::string folder);
 
   bool IsDeleted() const;
+  // A copy is another folder. Two that are missing are the same.
+  bool IsSameAs(const HeldFolder& other) const;
 
   // Calls a method of Store, with URLs within the folder.
   template <typename Method, typename... Arguments>

@@ -167,10 +167,14 @@ class RoutingStore final : public Store {
 
   std::shared_ptr<Store> Hold(const std::string& folder) override {
     if (IsS3(folder) || folder == "/") return Store::Hold(folder);
-    return WithDeadline(folder, [folder, route = route_] {
-      return std::make_shared<RoutingStore>(
-          Route{route->schemes, std::make_unique<HeldFolder>(route->schemes->served(), folder), {folder}});
+    const auto view = WithDeadline(folder, [folder, route = route_] {
+      auto held = std::make_unique<HeldFolder>(route->schemes->served(), folder);
+      if (route->paths == std::vector{folder} && held->IsSameAs(*route->held))
+        return std::shared_ptr<Store>();
+      return std::shared_ptr<Store>(
+          std::make_shared<RoutingStore>(Route{route->schemes, std::move(held), {folder}}));
     });
+    return view ? view : Store::Hold(folder);
   }
 
   std::vector<ObjectInfo> List(const std::string& folder) override { return Query(&Store::List, folder); }

@@ -86,8 +86,8 @@ class Store {
   // Deletes the folder and those below it, but none that holds an object, however new.
   virtual void DeleteEmptyFolders(const std::string& /*folder*/) {}
 
-  // A view of this store, which must outlive it. On a file system, its calls within `folder` reach the folder
-  // that has this path now, whatever is mounted or moved later. If there is none, they find nothing.
+  // A view of this store, which must outlive it. Its calls within `folder` reach the folder that has this
+  // path now, or nothing, whatever is mounted or moved later. A view that holds that very one gives itself.
   virtual std::shared_ptr<Store> Hold(const std::string& /*folder*/) {
     return {std::shared_ptr<Store>(), this};
   }

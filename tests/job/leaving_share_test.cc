@@ -32,9 +32,9 @@ class LeavingShare : public Store {
 
   std::shared_ptr<Store> Hold(const std::string& folder) override {
     const auto view = std::make_shared<LeavingShare>();
-    view->outer_ = this;
-    view->held_ = &At(folder);
-    return view;
+    view->outer_ = outer_ != nullptr ? outer_ : this;
+    view->held_ = &view->outer_->At(folder);
+    return view->held_ == held_ ? Store::Hold(folder) : view;
   }
 
   void CopyFrom(Store& other) {

@@ -81,8 +81,9 @@ void StoreLink::Travel(std::string_view verb, const std::string& url) {
 std::shared_ptr<Store> StoreLink::Hold(const std::string& folder) {
   if (IsS3(folder)) return Store::Hold(folder);
   const auto view = std::make_shared<StoreLink>(*this);
-  view->held_ = {{folder, &StoreAt(folder)}};
-  return view;
+  view->held_.clear();
+  view->held_ = {{folder, &view->StoreAt(folder)}};
+  return view->held_ == held_ ? Store::Hold(folder) : view;
 }
 
 WatchedStore& StoreLink::StoreAt(const std::string& url) const {

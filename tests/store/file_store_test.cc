@@ -205,6 +205,22 @@ TEST_F(Files, AHoldOfAFolderThatIsMissingOrDeletedFindsNothingAndWritesNothing) 
   EXPECT_THAT(store->List(root), ElementsAre(At("/share/file")));
 }
 
+TEST_F(Files, AViewGivesItselfOnlyWhileThePathNamesItsFolder) {
+  const std::string share = root + "/share";
+  const auto missing = store->Hold(share);
+  EXPECT_EQ(missing->Hold(share), missing);
+  store->Put(share + "/file", "");
+  EXPECT_NE(missing->Hold(share), missing);
+  const auto held = store->Hold(share);
+  fs::rename(share, root + "/moved");
+  EXPECT_NE(held->Hold(share), held);
+  fs::copy(root + "/moved", share, fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  EXPECT_NE(held->Hold(share), held);
+  fs::remove_all(share);
+  fs::create_symlink("moved", share);
+  EXPECT_EQ(held->Hold(share), held);
+}
+
 TEST_F(Files, AHoldLeadsNoCallOutsideTheServedRoots) {
   store->Put(root + "/secret/file", "secret");
   store->Put(root + "/served/out/own", "");
