@@ -31,10 +31,11 @@ void MakeAsOpenAsParent(const std::string& folder) {
   WithDeadline(folder, [folder] {
     struct stat parent{};
     if (stat(folder.substr(0, folder.rfind('/')).c_str(), &parent) != 0 ||
-        (parent.st_mode & (S_IWGRP | S_IWOTH)) == 0 || mkdir(folder.c_str(), parent.st_mode & ALLPERMS) != 0)
+        mkdir(folder.c_str(), parent.st_mode & ALLPERMS) != 0)
       return;
-    const bool has_group = lchown(folder.c_str(), -1, parent.st_gid) == 0;
     const posix::Descriptor made(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+    const bool has_group =
+        fchown(made.fd(), parent.st_uid, parent.st_gid) == 0 || fchown(made.fd(), -1, parent.st_gid) == 0;
     if (has_group || (parent.st_mode & S_IWOTH) != 0) fchmod(made.fd(), parent.st_mode & ALLPERMS);
   });
 }

@@ -7,8 +7,8 @@ namespace nearjoin {
 
 // Shuts those out of `folder`, which this process has made, who cannot read `file`, if there is such a file.
 void KeepAsPrivateAs(const std::string& folder, const std::string& file);
-// Makes a folder in which all may write who may write in its parent, whatever the umask. It does nothing if
-// the folder exists, or the parent is only its owner's.
+// Makes a folder in which all may write who may write in its parent, whatever the umask, and even if root
+// makes it. It does nothing if the folder exists.
 void MakeAsOpenAsParent(const std::string& folder);
 
 }  // namespace nearjoin

@@ -256,6 +256,19 @@ TEST_F(Files, AFolderThatAllJobsShareIsAsOpenAsItsParent) {
   }
 }
 
+TEST_F(Files, AFolderThatRootMakesForAllJobsIsItsParentsOwners) {
+  constexpr uid_t kNobody = 65534;
+  fs::create_directory(root + "/own");
+  fs::permissions(root + "/own", fs::perms(0750));
+  if (chown((root + "/own").c_str(), kNobody, kNobody) != 0) GTEST_SKIP() << "It needs root.";
+  MakeAsOpenAsParent(root + "/own/new");
+  struct stat made{};
+  ASSERT_EQ(stat((root + "/own/new").c_str(), &made), 0);
+  EXPECT_EQ(made.st_uid, kNobody);
+  EXPECT_EQ(made.st_gid, kNobody);
+  EXPECT_EQ(made.st_mode & ALLPERMS, 0750);
+}
+
 TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {
   fs::create_directories(root + "/real/deep");
   fs::create_symlink("real/deep", root + "/link");
