@@ -315,10 +315,12 @@ class Try {
   // Another try may have ended the job and deleted its files, after which this one's own error would mislead.
   JobStatus UnlessOvertaken(JobStatus status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
-    if (!HasEnded(status) || !output_ || output_->KeepsRecords() || ledger_.ReadPlan(status.job_id()))
-      return status;
+    const bool is_too_late = read_.history == Past::kLaterTurn;
+    // A run that is unknown may have been published in a file that was then moved away.
+    if (!HasEnded(status) && !(is_too_late && output_->ContinuesPinned())) return status;
+    if (!output_ || output_->KeepsRecords() || ledger_.ReadPlan(status.job_id())) return status;
     // Its records have gone with its ending, so only the file still tells.
-    if (read_.history == Past::kLaterTurn) return Superseded(outcome_.status());
+    if (is_too_late) return Superseded(outcome_.status());
     const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
                           "see that process's result, or run the command again");
     return Failed(status, ToFailure(overtaken)).status();

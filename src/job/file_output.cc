@@ -139,6 +139,10 @@ class FileOutput : public Output {
     return may_have_forgotten ? ending::Past::kOnlyLaterTurns : ending::Past::kLaterTurn;
   }
 
+  bool ContinuesPinned() const override {
+    return std::ranges::count(read_.jobs, plan_.pinned_version(), TurnOf) > 0;
+  }
+
   std::optional<Outcome> ReadVerdict() const override {
     const auto verdict = nearjoin::ReadVerdict(store_, plan_);
     return verdict ? std::optional(verdict->outcome()) : std::nullopt;

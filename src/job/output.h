@@ -50,6 +50,8 @@ class Output {
   // The steps of one try at ending the job, as in job/ending_rules.h. Each is safe to repeat and to race.
   // This throws instead of returning kNoAnswer.
   virtual ending::Past ReadHistory() = 0;
+  // Whether that is a file's footer, and names the job whose result the run pinned.
+  virtual bool ContinuesPinned() const { return false; }
   virtual std::optional<Outcome> ReadVerdict() const = 0;
   virtual void WriteVerdict(const Outcome& outcome) const = 0;
   // Does all but the last write, on the history that was read. Every call must give the same outcome. Throws

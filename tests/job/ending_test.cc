@@ -318,6 +318,32 @@ TEST_F(EndingTest, CleanFreesAFileJobWithoutAClusterThatDiedAfterItsVerdict) {
   EXPECT_TRUE(Admit(store, submission, pool)->is_new);
 }
 
+TEST_F(EndingTest, AFileJobThatCleanHasGivenUpIsSupersededOnceALaterOneCommits) {
+  const auto submit = [&](const std::string& job_id) {
+    Submission submission = SubmissionOf(job_id, "/files/out.parquet");
+    submission.state_url = LocalStateUrl(submission.spec);
+    return Admit(store, submission, pool)->plan;
+  };
+  End(submit("earlier"), JobStatus::COMMITTED);
+  const Plan paused = submit("paused");
+  store.upload_fault = ErrorKind::kUnavailable;
+  ASSERT_TRUE(Propose(paused, JobStatus::COMMITTED).ending_is_unknown());
+  const Ledger records(store, paused.state_url());
+  const Outcome outcome = records.ReadOutcome(paused).value();
+  store.upload_fault.reset();
+  CleanAfter(1, 0, "/files/out.parquet");
+  records.Decide(outcome);  // As its process does, once that goes on.
+  EXPECT_TRUE(Propose(paused, JobStatus::COMMITTED, kWitness).ending_is_unknown());
+  // A file that was begun anew says nothing of the one that has gone.
+  const auto put_back = TakeAway("/files");
+  End(submit("anew"), JobStatus::COMMITTED);
+  records.Decide(outcome);
+  EXPECT_TRUE(Propose(paused, JobStatus::COMMITTED, kWitness).ending_is_unknown());
+  put_back();
+  End(submit("later"), JobStatus::COMMITTED);
+  EXPECT_EQ(Propose(paused, JobStatus::COMMITTED, kWitness).state(), JobStatus::SUPERSEDED);
+}
+
 TEST_F(EndingTest, NothingEndsOrDeletesAJobWhileItsLogLacksThePinnedVersion) {
   const Plan plan = Submit("job");
   Propose(plan, JobStatus::COMMITTED);
