@@ -121,7 +121,7 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   std::set<std::string> changed_partitions;
   bool removes_rows = false;
   const std::string entry = world_.store.Get(entry_url).value();
-  if (const auto withdrawn = VoidedRun(entry)) {
+  if (const auto withdrawn = VoidedRun(entry_url, entry)) {
     Record& job = jobs_.at(JobOfRunId(*withdrawn));
     if (job.out != out) world_.Fail(std::format("{} is withdrawn from another's output", *withdrawn));
     if (job.version) world_.Fail(std::format("{} is withdrawn after it was published", *withdrawn));

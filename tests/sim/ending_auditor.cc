@@ -110,7 +110,7 @@ void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Chang
   }
   if (change == Change::kDeleted) return CheckDeletion(folder, url);
   if (is_entry || url == out_) ReachIfHidden("PUBLISHED");
-  if (const auto voided = is_entry ? VoidedRun(folder.Get(url).value()) : std::nullopt) {
+  if (const auto voided = is_entry ? VoidedRun(url, folder.Get(url).value()) : std::nullopt) {
     reached_.insert("VOID_ENTRY");
     if (OutputHistory(folder, out_).CommitsOf(*voided) > 0)
       world_.Fail(std::format("{} is voided after it was published", *voided));
@@ -377,9 +377,13 @@ bool EndingAuditor::MayBeUnknown(const std::string& run_id) const {
     const auto outcome = Recorded(run_id, "outcome");
     return !has_witness || (outcome ? outcome == JobStatus::COMMITTED : epochs_ > 1);
   }
-  // The next job for a file deletes the records of one that `clean` has given up.
-  if (is_file() && run.was_given_up && !Recorded(run_id, "ending")) return true;
   const OutputHistory history(*run.home, out_);
+  // Once `clean` has deleted the records of a file's job, only a footer that goes on from its pin can tell.
+  if (is_file() && run.was_given_up && !Recorded(run_id, "ending")) {
+    const bool has_pin =
+        std::ranges::count(history.commits, run.pinned_version, &OutputHistory::Commit::turn) > 0;
+    return !history.Settles(run_id) && !(has_pin && history.Supersedes(CommitOf(run_id)));
+  }
   if (!run.was_restored || history.Settles(run_id)) return false;
   // Nothing can void a file whose parts or plan are lost, and a log without the pinned version may be half
   // restored.

@@ -28,14 +28,18 @@ OutputHistory::Commit ParseTag(std::string_view tag) {
 
 }  // namespace
 
-std::optional<std::string> VoidedRun(const std::string& entry) {
-  std::optional<std::string> run_id;
-  for (nlohmann::json& action : ActionsOf(entry)) {
-    if (action.contains("add") || action.contains("remove")) return std::nullopt;
-    if (action.contains("commitInfo") && action["commitInfo"]["operation"] == "WITHDRAW")
-      run_id = action["commitInfo"]["operationParameters"]["job"];
+std::optional<std::string> VoidedRun(const std::string& url, const std::string& entry) {
+  std::vector<nlohmann::json> actions = ActionsOf(entry);
+  std::vector<std::string> kinds;
+  for (const nlohmann::json& action : actions) {
+    for (const auto& item : action.items()) kinds.push_back(item.key());
   }
-  return run_id;
+  std::vector<std::string> expected{"commitInfo", "txn"};
+  if (url.ends_with("/00000000000000000000.json"))
+    expected.insert(expected.begin() + 1, {"protocol", "metaData"});
+  if (kinds != expected || actions.front()["commitInfo"]["operation"] != "WITHDRAW") return std::nullopt;
+  const std::string run_id = actions.front()["commitInfo"]["operationParameters"]["job"];
+  return actions.back()["txn"]["appId"] == "nearjoin-undone:" + run_id ? std::optional(run_id) : std::nullopt;
 }
 
 OutputHistory::OutputHistory(Store& store, const std::string& out) {
@@ -49,7 +53,7 @@ OutputHistory::OutputHistory(Store& store, const std::string& out) {
   for (const ObjectInfo& file : store.List(out + "/_delta_log")) {
     if (!file.url.ends_with(".json")) continue;
     const std::string entry = store.Get(file.url).value();
-    if (const auto run_id = VoidedRun(entry)) voided.insert(*run_id);
+    if (const auto run_id = VoidedRun(file.url, entry)) voided.insert(*run_id);
     for (const nlohmann::json& action : ActionsOf(entry)) {
       constexpr std::string_view kPrefix = "nearjoin:";
       const std::string app = action.contains("txn") ? action["txn"]["appId"] : "";

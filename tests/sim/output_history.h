@@ -28,7 +28,7 @@ struct OutputHistory {
   std::set<std::string> voided;
 };
 
-// The run that a log entry voids. Such an entry changes no rows.
-std::optional<std::string> VoidedRun(const std::string& entry);
+// The run that a log entry voids. Such an entry does nothing else, except to begin the table at version 0.
+std::optional<std::string> VoidedRun(const std::string& url, const std::string& entry);
 
 }  // namespace nearjoin::sim

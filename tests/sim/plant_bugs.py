@@ -108,7 +108,8 @@ BUGS = [
         "src/job/ending_rules.cc",
         "if (read.history == Past::kThisRun) return",
         "if (read.history == Past::kThisRun && read.has_marker) return",
-        ENDINGS,
+        "records-lost",
+        in_fault_run=True,
     ),
     Bug(
         "a leader that trusts restored records",

@@ -53,17 +53,32 @@ TEST_F(ShortLivesTest, KnownIssueAJobHardlyMovesIfEvenASmallShareTakesMostOfALif
   EXPECT_GT(Slowdown(1, 3), 2.5);
 }
 
-// Expected to fail, likewise. This plan has no spare copies to give up.
-TEST_F(ShortLivesTest, KnownIssueEachLifeSpendsMuchOfItsWorkOnWhatTheLastOneHad) {
-  const auto computed = [&] { return world.timeline.now() - world.WaitedSeconds(); };
-  world.weather.compute_seconds = 0.8;
-  for (Job* each : {&job, &later}) each->spec.mutable_tuning()->set_copies(3);
-  SecondsOfApprox(job, /*replaces_workers=*/false, 600);
-  const double undisturbed = computed();
-  SecondsOfApprox(later, /*replaces_workers=*/true, 600);
-  ASSERT_TRUE(auditor.Published(job.id) && auditor.Published(later.id));
-  // It is 1.2 to 1.5 times as much, by the dice.
-  EXPECT_GT(computed() - undisturbed, 1.1 * undisturbed);
+// A cluster of its own, whose plan has no spare copies to give up.
+class WithoutSpareCopies : public ShortLivesTest {
+ public:
+  // As a multiple of the undisturbed work.
+  double WorkOfShortLives(uint64_t seed) {
+    const auto computed = [&] { return world.timeline.now() - world.WaitedSeconds(); };
+    world.dice = Dice(seed);
+    world.weather.compute_seconds = 0.8;
+    for (Job* each : {&job, &later}) each->spec.mutable_tuning()->set_copies(3);
+    SecondsOfApprox(job, /*replaces_workers=*/false, 600);
+    const double undisturbed = computed();
+    SecondsOfApprox(later, /*replaces_workers=*/true, 600);
+    EXPECT_TRUE(auditor.Published(job.id) && auditor.Published(later.id));
+    return (computed() - undisturbed) / undisturbed;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// Expected to fail, likewise. One stream of dice gives 1.2 to 1.5.
+TEST(ShortLives, KnownIssueEachLifeSpendsMuchOfItsWorkOnWhatTheLastOneHad) {
+  constexpr int kStreams = 8;
+  double sum = 0;
+  for (int seed = 1; seed <= kStreams; ++seed) sum += WithoutSpareCopies().WorkOfShortLives(seed);
+  EXPECT_GT(sum / kStreams, 1.25);
 }
 
 }  // namespace

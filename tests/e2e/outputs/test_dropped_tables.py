@@ -7,7 +7,7 @@ import signal
 
 import polars as pl
 import pytest
-from defects import A_PART, paused_after, withdraw_a_first_job
+from defects import A_LOG_ENTRY, A_PART, Before, paused_after, withdraw_a_first_job
 from deltalake import DeltaTable
 from harness import INPUT
 
@@ -284,6 +284,32 @@ def test_a_paused_first_job_spoils_no_trimmed_log(night, paused_first_job, tmp_p
     DeltaTable(tmp_path / "out").create_checkpoint()
     night("d")
     assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["day"].to_pylist()) == sorted("abcd" * 50)
+
+
+def test_a_first_job_that_clean_gave_up_spoils_no_trimmed_log(nearjoin, small_tables, night, tmp_path):
+    """It has a verdict and no marker when its entry 0 lands."""
+    out = tmp_path / "out"
+    join = ["join", *small_tables, "-k", 1, "--out", out, "--partition", "day=paused"]
+    job = paused_after(nearjoin, Before(A_LOG_ENTRY), *join)
+    for day in "ab":
+        night(day)
+    for _ in range(2):
+        nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert not any(out.glob("_data/*/_put_if_absent.probe"))
+    table = DeltaTable(out)
+    table.create_checkpoint()
+    for version in range(table.version()):
+        entry(tmp_path, version).unlink()
+    for file in out.glob("_delta_log/*"):
+        os.utime(file, (file.stat().st_mtime - 60,) * 2)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) != 0
+    assert "day=paused" in entry(tmp_path, 0).read_text()
+
+    night("c")
+    DeltaTable(out).create_checkpoint()
+    night("d")
+    assert sorted(DeltaTable(out).to_pyarrow_table()["day"].to_pylist()) == sorted("abcd" * 50)
 
 
 def test_a_log_of_two_tables_with_rows_gives_both_choices(night, paused_first_job, tmp_path):
