@@ -1,4 +1,4 @@
-"""Prints what a join on eight workers of one thread costs for each byte of its input.
+"""Prints what a join on local workers of one thread costs for each byte of its input.
 
 It needs only Python's own library, so that it can time any build.
 """
@@ -22,14 +22,17 @@ def main() -> None:
     parser.add_argument("program")
     parser.add_argument("tables", type=Path, help="a folder from `nearjoin generate`")
     parser.add_argument("--memory", default="3G", help="of each worker")
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--out", type=Path, help="keep the result here")
     args, options = parser.parse_known_args()
 
     def run(*words: object) -> Any:
         return json.loads(subprocess.check_output([args.program, *map(str, words), "--json", "-q"]))
 
     with tempfile.TemporaryDirectory() as name:
-        folder, out = Path(name, "cluster"), Path(name, "out")
-        run("cluster", "up", "--dir", folder, "--workers", 8, "--threads", 1, "--memory", args.memory)
+        folder, out = Path(name, "cluster"), args.out or Path(name, "out")
+        fleet = ["--workers", args.workers, "--threads", 1, "--memory", args.memory]
+        run("cluster", "up", "--dir", folder, *fleet)
         try:
             pids = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
             tables = ["--queries", args.tables / "queries", "--base", args.tables / "base"]
@@ -40,7 +43,7 @@ def main() -> None:
             run("cluster", "down", "--dir", folder)
         size = sum(file.stat().st_size for file in args.tables.glob("*/*.parquet"))
         print(
-            f"{report['seconds']:.1f} s, {used / size * 1e9:.2f} core-ns a byte,",
+            f"{report['seconds']:.1f} s, {used:.1f} core-s, {used / size * 1e9:.2f} core-ns a byte,",
             f"shipped {report['bytes_shipped'] / size:.3f}, digest {run('digest', out)['digest'][:8]}",
         )
 
