@@ -66,6 +66,7 @@ std::vector<Shortcut> Shortcuts() {
           {"sketches", kExact, {"--match-on"}},
           {"second round", kApprox, {"--nprobe"}},
           {"own list", kApprox},
+          {"elevator", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
           {"index", kBoth, {"--match-on", "--invalid"}},
