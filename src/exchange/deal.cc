@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "exchange/product.h"
+#include "exchange/tallies.h"
 
 namespace nearjoin {
 namespace {
@@ -97,8 +97,7 @@ StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_pe
   return deal;
 }
 
-Deal::Deal(StoredDeal stored, ListCounts tallies) : stored_(std::move(stored)), tallies_(std::move(tallies)) {
-  pieces_.set_table(Selection::TALLIES);
+Deal::Deal(StoredDeal stored) : stored_(std::move(stored)) {
   for (uint32_t list = 0; std::cmp_less(list, stored_.rows_of_list_size()); ++list) {
     const std::vector<Piece> pieces = PiecesOf(list);
     std::vector<uint32_t> parts(pieces.size());
@@ -106,9 +105,6 @@ Deal::Deal(StoredDeal stored, ListCounts tallies) : stored_(std::move(stored)), 
     std::ranges::sort(parts);
     parts.erase(std::ranges::unique(parts).begin(), parts.end());
     parts_of_list_.Append(parts);
-    if (parts.size() <= 1) continue;
-    for (const Piece& piece : pieces)
-      pieces_.MergeFrom(SelectRange(Selection::TALLIES, piece.first, piece.last));
   }
 }
 
@@ -186,33 +182,28 @@ std::vector<uint32_t> Deal::Bundle(uint32_t bundles) const {
   return bundle_of_part;
 }
 
-std::vector<uint64_t> Deal::FingerprintsOfParts() const {
+Selection Deal::SelectRuns(Selection::Table table) const {
+  Selection selection;
+  for (int run = 0; run < stored_.first_keys_size(); ++run)
+    selection.MergeFrom(SelectRange(table, stored_.first_keys(run), LastKeyOf(run)));
+  return selection;
+}
+
+std::vector<uint64_t> Deal::SumsOfParts(std::span<const uint64_t> of_runs) const {
   std::vector<uint64_t> sums(stored_.parts());
-  for (uint32_t list = 0; const uint32_t checksum : stored_.checksum_of_list()) {
-    if (PartsOf(list).size() == 1)
-      sums[PartsOf(list)[0]] += FingerprintOfRows(list, {RowsOf(list), checksum});
-    ++list;
-  }
-  for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges())
-    sums[PartOf(range.first())] += FingerprintOfRows(ListOfKey(range.first()), tallies_.Of(piece++));
+  for (int run = 0; const uint64_t of_run : of_runs) sums[stored_.part_of_run(run++)] += of_run;
   return sums;
 }
 
-bool Deal::IsComplete(uint32_t part, ListCounts found) const {
-  const auto has_some = [&](uint32_t list) { return std::ranges::binary_search(PartsOf(list), part); };
-  // The other parts' pieces count as they were tallied, so that a split list must add up too.
-  for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges()) {
-    const auto [rows, checksum] = tallies_.Of(piece++);
-    const uint32_t list = ListOfKey(range.first());
-    if (PartOf(range.first()) != part && has_some(list)) found.Add(list, rows, checksum);
-  }
-  for (uint32_t list = 0; list < std::max(parts_of_list_.size(), found.rows.size()); ++list) {
-    const auto whole = has_some(list)
-                           ? std::pair(RowsOf(list), stored_.checksum_of_list(static_cast<int>(list)))
-                           : std::pair<uint64_t, uint32_t>();
-    if (found.Of(list) != whole) return false;
-  }
-  return true;
+StoredDeal Deal::Tallied(const ListCounts& tallies) const {
+  std::vector<uint64_t> of_runs(tallies.rows.size());
+  for (uint32_t run = 0; run < of_runs.size(); ++run) of_runs[run] = FingerprintOfRows(tallies.Of(run));
+  const std::vector<uint64_t> of_parts = SumsOfParts(of_runs);
+  StoredDeal deal = stored_;
+  deal.mutable_fingerprint_of_part()->Assign(of_parts.begin(), of_parts.end());
+  deal.set_fingerprint(FingerprintOfTallies(tallies));
+  deal.set_rows(std::reduce(tallies.rows.begin(), tallies.rows.end()));
+  return deal;
 }
 
 }  // namespace nearjoin

@@ -30,12 +30,6 @@ constexpr double kPairsPerVisit = 30'000;
 // So many sampled visits say as much about a stripe as the counts do.
 constexpr double kVisitsWorthTheCounts = 30;
 
-StoredDeal DealBy(const Layout& layout, const ListCounts& counts) {
-  return WithEvenBytes(
-      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
-      counts, kLargestStripeDealt);
-}
-
 std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
   const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
   std::vector<float> multiples(loads.size(), 1);
@@ -58,6 +52,12 @@ uint32_t EarlyChunks(const Plan& plan) {
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 
+StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts) {
+  return WithEvenBytes(
+      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
+      counts, kLargestStripeDealt);
+}
+
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts) {
   const auto& sampled = findings.lists().sampled_rows();
   const double all_sampled = std::reduce(sampled.begin(), sampled.end(), 1.0);
@@ -70,17 +70,22 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
     ++list;
   }
   const Layout& layout = plan.layout();
-  return missed * layout.stripes() * layout.passes() < 1 ? DealBy(layout, first_counts) : StoredDeal();
+  if (missed * layout.stripes() * layout.passes() >= 1) return {};
+  StoredDeal deal = DealByCounts(layout, first_counts);
+  deal.clear_checksum_of_list();
+  // A list that these chunks lack may still have rows.
+  deal.mutable_rows_of_list()->resize(std::max(sampled.size(), deal.rows_of_list_size()), 0);
+  const double scale = static_cast<double>(plan.chunks_size()) / std::max(EarlyChunks(plan), 1U);
+  for (uint64_t& rows : *deal.mutable_rows_of_list())
+    rows = std::max<uint64_t>(1, static_cast<double>(rows) * scale);
+  return deal;
 }
 
-StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCounts& counts) {
-  if (findings.early_deal) {
-    StoredDeal kept = Deal::Recount(findings.early_deal->stored(), counts);
-    if (std::ranges::max(Deal(kept).RowsOfParts()) <= static_cast<double>(plan.layout().most_stripe_rows()) &&
-        BytesOfLargestPart(kept, counts) <= kLargestStripe)
-      return kept;
-  }
-  return DealBy(plan.layout(), counts);
+bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallies) {
+  const std::vector<uint64_t> bytes = deal.SumsOfParts(tallies.bytes);
+  return std::ranges::max(deal.SumsOfParts(tallies.rows)) <= layout.most_stripe_rows() &&
+         static_cast<double>(std::ranges::max(bytes) * bytes.size()) <=
+             kLargestStripe * std::reduce(bytes.begin(), bytes.end(), 0.0);
 }
 
 std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes) {

@@ -12,8 +12,10 @@ uint32_t EarlyChunks(const Plan& plan);
 // Cuts the stripes by the counts of those chunks, so that they can fill while the others are read. The deal
 // has no parts if the chunks are unlike the training sample, as in a base that is sorted by topic.
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts);
-// Keeps the cuts of any early deal, unless a stripe has come out too large.
-StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCounts& counts);
+// Whether every stripe has room for what the tallies of the deal's runs give it.
+bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallies);
+// Cuts them by the counts of all chunks, where there is no early deal that fits.
+StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts);
 
 // Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it,
 // times any guess at their probes. A list is probed about as often as its own queries probe others.

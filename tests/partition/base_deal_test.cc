@@ -24,9 +24,8 @@ class BaseDeal : public testing::Test {
     findings_.trained = trained;
   }
 
-  Deal DealAfterEvenStart(const std::vector<uint64_t>& rows) {
-    findings_.early_deal = std::make_shared<Deal>(DealEarly(plan_, findings_, CountsOf({20, 20, 20, 20})));
-    return Deal(DealFinally(plan_, findings_, CountsOf(rows)));
+  bool FitsAfterEvenStart(const ListCounts& tallies) {
+    return StripesFit(plan_.layout(), Deal(DealEarly(plan_, findings_, CountsOf({20, 20, 20, 20}))), tallies);
   }
 
   Plan plan_;
@@ -58,15 +57,21 @@ TEST_F(BaseDeal, TheSameChunksAreDealtAlikeHoweverLargeTheyMightHaveBeen) {
 }
 
 TEST_F(BaseDeal, EarlyCutsStandWhileEveryStripeFits) {
-  const Deal deal = DealAfterEvenStart({300, 200, 100, 100});
-  EXPECT_EQ(deal.NameOfCuts(), findings_.early_deal->NameOfCuts());
-  EXPECT_THAT(deal.RowsOfParts(), ElementsAre(500, 200));
+  EXPECT_TRUE(FitsAfterEvenStart(CountsOf({500, 200})));
+  EXPECT_TRUE(FitsAfterEvenStart({.rows = {300, 300}, .bytes = {9000, 7000}}));
 }
 
-TEST_F(BaseDeal, AnOverfullStripeIsCutAgain) {
-  const Deal deal = DealAfterEvenStart({400, 200, 100, 100});
-  EXPECT_NE(deal.NameOfCuts(), findings_.early_deal->NameOfCuts());
-  EXPECT_THAT(deal.RowsOfParts(), ElementsAre(400, 400));
+TEST_F(BaseDeal, AStripeWithTooManyRowsOrBytesIsCutAgain) {
+  EXPECT_FALSE(FitsAfterEvenStart(CountsOf({501, 200})));
+  EXPECT_FALSE(FitsAfterEvenStart({.rows = {300, 300}, .bytes = {9100, 7000}}));
+  EXPECT_THAT(Deal(DealByCounts(plan_.layout(), CountsOf({400, 200, 100, 100}))).RowsOfParts(),
+              ElementsAre(400, 400));
+}
+
+TEST_F(BaseDeal, AListThatTheFirstChunksLackStillHasAStripe) {
+  plan_.mutable_layout()->set_stripes(1);
+  const Deal deal(DealEarly(plan_, findings_, CountsOf({40, 0, 40})));
+  for (const uint32_t list : {1, 3}) EXPECT_THAT(deal.PartsOf(list), ElementsAre(0));
 }
 
 TEST_F(BaseDeal, FirstChunksThatAreUnlikeTheSampleAreNotTrusted) {

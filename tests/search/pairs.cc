@@ -59,6 +59,7 @@ std::vector<Shortcut> Shortcuts() {
           {"stripes of chunks"},
           {"stripes of lists"},
           {"kept stripes"},
+          {"a second deal", kBoth, {"--match-on"}},
           {"staircase", kExact, {"--match-on"}},
           {"declined staircase", kExact, {"--match-on"}},
           {"slices", kExact, {"--match-on"}},

@@ -1,4 +1,10 @@
-// Deals the base's lists to stripes, by the readers' counts.
+// Deals the base's lists to stripes. The first chunks' counts give the early deal, by which stripes fill
+// while the rest are read. After the last read, one task asks each keeper once for its tallies of those
+// stripes. They give the fingerprints. Only if a stripe is too large, or there is no early deal, are all
+// lists counted.
+#include <variant>
+
+#include "base/choices.h"
 #include "ivf/lists.h"
 #include "partition/base_deal.h"
 #include "table/snapshot.h"
@@ -14,18 +20,39 @@ void AddDeals(Plan& plan) {
   const uint64_t rows = RowsToRead(plan.base());
   if (plan.layout().deals_early()) AddDeal(plan, Step::DEAL_EARLY, reading, rows, /*is_early=*/true);
   AddDeal(plan, Step::DEAL_BASE, reading, rows);
-  if (plan.layout().stripes() * plan.layout().passes() > 1) AddFinding(plan, Step::TALLY_BASE);
+}
+
+// The final deal, or what it needs after these inputs.
+std::variant<StoredDeal, std::vector<Need>> DealFinally(const TaskInPlan& task,
+                                                        std::span<const Batch> inputs) {
+  if (const auto& early = task.findings.early_deal) {
+    if (inputs.empty()) return std::vector{BaseRows(task, early->SelectRuns(Selection::EARLY_TALLIES))};
+    const auto tallies = ListCounts::In(inputs[0]);
+    if (StripesFit(task.plan.layout(), *early, tallies)) return early->Tallied(tallies);
+    NoteShortcut("a second deal");
+    inputs = inputs.subspan(1);
+  }
+  if (inputs.empty()) return CountsFor(task);
+  const Deal deal(DealByCounts(task.plan.layout(), ListCounts::In(inputs[0])));
+  if (inputs.size() == 1) return std::vector{BaseRows(task, deal.SelectRuns(Selection::TALLIES))};
+  return deal.Tallied(ListCounts::In(inputs[1]));
+}
+
+std::vector<Need> NeedsAfter(const TaskInPlan& task, const std::vector<Batch>& inputs) {
+  if (StripesAreRuns(task.plan)) return {};
+  auto next = DealFinally(task, inputs);
+  return std::holds_alternative<StoredDeal>(next) ? std::vector<Need>() : std::get<1>(std::move(next));
 }
 
 // A deal that is known may be from an earlier job, so its loads are predicted anew for this job's queries.
 Yield DealBase(const TaskRun& task) {
   const Plan& plan = task.plan;
   const Findings& findings = task.findings;
-  const ListCounts sums = CountsIn(task.input());
-  const StoredDeal deal = StripesAreRuns(plan)                   ? DealOfRuns(plan, findings.lists())
-                          : task.step.kind() == Step::DEAL_EARLY ? DealEarly(plan, findings, sums)
-                          : task.input()                         ? DealFinally(plan, findings, sums)
-                                                                 : findings.base_deal->stored();
+  const StoredDeal deal = StripesAreRuns(plan) ? DealOfRuns(plan, findings.lists())
+                          : task.step.kind() == Step::DEAL_EARLY
+                              ? DealEarly(plan, findings, ListCounts::In(task.input()))
+                          : task.input() ? std::get<StoredDeal>(DealFinally(task, task.inputs))
+                                         : findings.base_deal->stored();
   // In a plain exact join every query visits every stripe, so the loads are equal.
   const bool is_uneven = plan.has_approx() || !plan.spec().match_on().empty();
   const bool is_weighed =
@@ -41,20 +68,6 @@ Yield DealBase(const TaskRun& task) {
   return YieldOf(deal, std::move(receipt));
 }
 
-std::vector<Need> CountsUnlessRuns(const TaskInPlan& task) {
-  return StripesAreRuns(task.plan) ? std::vector<Need>() : CountsFor(task);
-}
-
-std::vector<Need> SplitLists(const TaskInPlan& task) {
-  const Selection& pieces = task.findings.base_deal->SelectPieces();
-  return pieces.ranges().empty() ? std::vector<Need>() : std::vector{BaseRows(task, pieces)};
-}
-
-Yield TallyBase(const TaskRun& task) {
-  return YieldOf(
-      BytesProduct(SealBatch(task.input() ? task.input() : ListCounts().ToBatch(), /*identity=*/0)));
-}
-
 }  // namespace
 
 Family DealingSteps() {
@@ -62,10 +75,10 @@ Family DealingSteps() {
                 {{Step::DEAL_EARLY, "dealing the lists early", CountsFor, DealBase},
                  {.kind = Step::DEAL_BASE,
                   .activity = "dealing the lists",
-                  .needs = CountsUnlessRuns,
+                  .needs = [](const TaskInPlan& task) { return NeedsAfter(task, {}); },
                   .run = DealBase,
-                  .runs_if_known = true},
-                 {Step::TALLY_BASE, "counting the split lists", SplitLists, TallyBase}}};
+                  .further_needs = NeedsAfter,
+                  .runs_if_known = true}}};
   for (StepKind& kind : family.kinds) kind.stays_with_stripes = true;
   return family;
 }

@@ -30,7 +30,6 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
   const Plan& plan = context_.plan();
   const auto advance_at = [&](auto finding) { loading.relay.When(finding, scope_, [this] { Advance(); }); };
   advance_at(FindingToLoad(plan));
-  if (StripesAreGathered(plan)) advance_at(FindStep(plan, Step::DEAL_BASE));
   advance_at(FindingForStripes(plan));
 }
 
