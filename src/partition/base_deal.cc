@@ -8,6 +8,7 @@
 #include "base/arithmetic.h"
 #include "base/choices.h"
 #include "exchange/even_bytes.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -29,6 +30,8 @@ constexpr double kUndercounted = 3;
 constexpr double kPairsPerVisit = 30'000;
 // So many sampled visits say as much about a stripe as the counts do.
 constexpr double kVisitsWorthTheCounts = 30;
+// Rules for a recall of 0.95 had limits from 0.8 to 3.5. The loads' shares hardly depend on it.
+constexpr double kUsualLimit = 2;
 
 std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
   const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
@@ -88,10 +91,9 @@ bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallie
              kLargestStripe * std::reduce(bytes.begin(), bytes.end(), 0.0);
 }
 
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes) {
-  return AsMultiplesOfMean(base.RowsOfParts([&](uint32_t list) {
-    return static_cast<double>(queries.RowsOf(list)) * (probes.empty() ? 1 : probes[list]);
-  }));
+std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries) {
+  return AsMultiplesOfMean(
+      base.RowsOfParts([&](uint32_t list) { return static_cast<double>(queries.RowsOf(list)); }));
 }
 
 std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
@@ -125,6 +127,17 @@ std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
   for (size_t stripe = 0; stripe < loads.size(); ++stripe)
     loads[stripe] = std::lerp(loads[stripe], guessed[stripe] * seen_sum / guessed_sum, doubt(stripe));
   return AsMultiplesOfMean(loads);
+}
+
+ProbeRule LikelyRule(const Plan& plan, const Lists& lists) {
+  ProbeRule rule;
+  // Under dot, a limit has no usual scale.
+  if (plan.spec().nprobe() > 0 || MetricOf(plan.spec()) == Metric::kDot) {
+    rule.set_nprobe(std::ceil(ExpectedProbes(plan.spec(), lists.spreads_size(), lists.rivals())));
+  } else {
+    rule.mutable_limits()->resize(lists.spreads_size(), kUsualLimit);
+  }
+  return rule;
 }
 
 }  // namespace nearjoin

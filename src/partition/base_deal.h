@@ -17,12 +17,13 @@ bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallie
 // Cuts them by the counts of all chunks, where there is no early deal that fits.
 StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts);
 
-// Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it,
-// times any guess at their probes. A list is probed about as often as its own queries probe others.
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes = {});
+// Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it.
+std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries);
 // That is corrected where the lists that a sample of the queries probe say more. `probes_from` gives those
 // of some queries from a given one on, and none after the last.
 std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
                                  const std::function<Ragged<uint32_t>(size_t)>& probes_from);
+// A guess at the job's rule, for the loads before there is one.
+ProbeRule LikelyRule(const Plan& plan, const Lists& lists);
 
 }  // namespace nearjoin

@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "ivf/data.h"
+
 namespace nearjoin {
 namespace {
 
@@ -92,6 +96,27 @@ TEST(StripeLoads, FollowTheQueriesAndThenTheirProbes) {
   for (int query = 0; query < 10'000; ++query) probes.Append(std::vector<uint32_t>{0, 1});
   const auto probes_from = [&](size_t query) { return query == 0 ? probes : Ragged<uint32_t>(); };
   EXPECT_THAT(LoadsByProbes(base, queries, probes_from), ElementsAre(FloatNear(1, 0.01), FloatNear(1, 0.01)));
+}
+
+TEST(StripeLoads, QueriesInALargeClusterAreExpectedToProbeMore) {
+  constexpr uint32_t kDims = 128;
+  constexpr size_t kRows = 16384;
+  std::mt19937_64 random(0);
+  std::normal_distribution<float> noise;
+  // Every other row is in the first cluster, and the rest are in 32 small ones.
+  std::vector<float> values(kRows * kDims);
+  for (size_t row = 0; row < kRows; ++row) {
+    for (uint32_t dim = 0; dim < kDims; ++dim) values[row * kDims + dim] = noise(random);
+    values[row * kDims + (row % 2 == 0 ? 0 : 1 + row / 2 % 32)] += 100;
+  }
+  Pool pool;
+  const Matrix rows{values.data(), kRows, kDims, false};
+  const Lists lists = ivf::TrainOnAll(rows, 64, 64, Metric::kL2, pool);
+
+  const ProbeRule rule = LikelyRule(Plan(), lists);
+  const auto probes = ivf::Router(lists, Metric::kL2, 0).Probe(rows.Slice(0, 2), rule, pool).lists;
+  EXPECT_GT(probes[0].size(), 4 * probes[1].size());
+  EXPECT_GE(probes[1].size(), 1);
 }
 
 }  // namespace
