@@ -1,11 +1,13 @@
 #include "exchange/deal.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <queue>
 #include <ranges>
 #include <utility>
 
+#include "base/count_up.h"
 #include "exchange/tallies.h"
 
 namespace nearjoin {
@@ -70,6 +72,16 @@ std::vector<uint32_t> LightestFirst(std::span<const uint64_t> sizes, uint32_t pa
   return part_of_item;
 }
 
+void SetRuns(StoredDeal& deal, const std::map<uint64_t, uint32_t>& part_from_key) {
+  deal.clear_first_keys();
+  deal.clear_part_of_run();
+  for (const auto& [key, part] : part_from_key) {
+    if (!deal.part_of_run().empty() && *deal.part_of_run().rbegin() == part) continue;
+    deal.add_first_keys(deal.first_keys().empty() ? 0 : key);
+    deal.add_part_of_run(part);
+  }
+}
+
 StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part, uint32_t regions) {
   StoredDeal deal = Recount({}, counts);
   deal.set_parts(parts);
@@ -106,6 +118,46 @@ Deal::Deal(StoredDeal stored) : stored_(std::move(stored)) {
     parts.erase(std::ranges::unique(parts).begin(), parts.end());
     parts_of_list_.Append(parts);
   }
+}
+
+std::optional<StoredDeal> Deal::Mended(double most_rows) const {
+  const std::vector<double> rows = RowsOfParts();
+  // Givers and takers both end halfway between the mean and the most.
+  const double even = std::reduce(rows.begin(), rows.end()) / stored_.parts();
+  const double aim = std::midpoint(even, most_rows);
+  std::vector<double> excess(rows.size());
+  std::ranges::transform(rows, excess.begin(), [&](double own) { return own > most_rows ? own - aim : 0; });
+  std::vector<uint32_t> takers = CountUpTo(rows.size());
+  std::ranges::stable_sort(takers, {}, [&](uint32_t part) { return rows[part]; });
+  const auto givers = std::ranges::count_if(excess, [](double own) { return own > 0; });
+
+  std::map<uint64_t, uint32_t> part_from_key;
+  for (int run = 0; run < stored_.first_keys_size(); ++run)
+    part_from_key[stored_.first_keys(run)] = stored_.part_of_run(run);
+  int64_t taken = 0;
+  double room = 0;
+  for (uint32_t list = 0; list < parts_of_list_.size(); ++list) {
+    const double rows_per_key = static_cast<double>(RowsOf(list)) * 0x1p-32;
+    for (auto [first, last, part] : PiecesOf(list)) {
+      while (first <= last && excess[part] > 0) {
+        if (room <= 0) {
+          if (2 * (givers + taken + 1) > std::ssize(rows)) return std::nullopt;
+          room = aim - rows[takers[taken++]];
+          if (room <= 0) return std::nullopt;
+        }
+        const double keys = std::min(static_cast<double>(last - first + 1),
+                                     std::ceil(std::min(excess[part], room) / rows_per_key));
+        part_from_key[first] = takers[taken - 1];
+        first += static_cast<uint64_t>(keys);
+        part_from_key.try_emplace(first, part);
+        excess[part] -= keys * rows_per_key;
+        room -= keys * rows_per_key;
+      }
+    }
+  }
+  StoredDeal mended = stored_;
+  SetRuns(mended, part_from_key);
+  return mended;
 }
 
 std::vector<Deal::Piece> Deal::PiecesOf(uint32_t list) const {

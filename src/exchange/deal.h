@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -15,6 +17,8 @@ namespace nearjoin {
 
 // Deals items of the given sizes in order, each to the part that has the least so far. Returns their parts.
 std::vector<uint32_t> LightestFirst(std::span<const uint64_t> sizes, uint32_t parts);
+// Replaces the deal's runs. Each key goes to the part of the last entry at or below it, or else of the first.
+void SetRuns(StoredDeal& deal, const std::map<uint64_t, uint32_t>& part_from_key);
 
 class Deal {
  public:
@@ -28,6 +32,10 @@ class Deal {
   static StoredDeal Recount(StoredDeal deal, const ListCounts& counts);
 
   explicit Deal(StoredDeal stored);
+
+  // Moves keys from the parts with over `most_rows` to the smallest ones. All others keep theirs. There is no
+  // such deal if those would be under half of the parts.
+  std::optional<StoredDeal> Mended(double most_rows) const;
 
   const StoredDeal& stored() const { return stored_; }
   uint64_t RowsOf(uint32_t list) const {

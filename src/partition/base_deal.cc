@@ -55,7 +55,13 @@ uint32_t EarlyChunks(const Plan& plan) {
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 
-StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts) {
+StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts, const Deal* early) {
+  // Each pass is to keep its own region of the lists.
+  if (early != nullptr && RegionsOf(layout) == 1) {
+    const auto mended =
+        Deal(Deal::Recount(early->stored(), counts)).Mended(static_cast<double>(layout.most_stripe_rows()));
+    if (mended && BytesOfLargestPart(*mended, counts) <= kLargestStripe) return *mended;
+  }
   return WithEvenBytes(
       Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
       counts, kLargestStripeDealt);

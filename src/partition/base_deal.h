@@ -14,8 +14,9 @@ uint32_t EarlyChunks(const Plan& plan);
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts);
 // Whether every stripe has room for what the tallies of the deal's runs give it.
 bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallies);
-// Cuts them by the counts of all chunks, where there is no early deal that fits.
-StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts);
+// Cuts them by the counts of all chunks, where there is no early deal that fits. If only a few stripes of an
+// early one are too large, most keep their keys, and so the rows that they have.
+StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts, const Deal* early = nullptr);
 
 // Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it.
 std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "exchange/even_bytes.h"
@@ -110,6 +111,31 @@ TEST(Deal, IsEvenAndGivesEachKeyToOnePart) {
     std::ranges::sort(dealt);
     EXPECT_EQ(dealt, all);
   }
+}
+
+TEST(Deal, IsMendedByMovingKeysOfOnlyTheLargestAndSmallestParts) {
+  int mended_ones = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    ListCounts counts = CountsOf(SkewedKeys(random, 10'000));
+    const uint32_t parts = 1 + random() % 100;
+    const StoredDeal early = Deal::Make(counts, parts, 1 + random() % 3);
+    for (int topic = 0; topic < 3; ++topic) counts.Add(random() % 700, random() % 400, 0);
+    const Deal before(Deal::Recount(early, counts));
+    const double most = 1.125 * std::reduce(counts.rows.begin(), counts.rows.end(), 0.0) / parts;
+    const auto mended = before.Mended(most);
+    if (!mended) continue;
+    const Deal after(*mended);
+    EXPECT_LE(std::ranges::max(after.RowsOfParts()), most);
+    uint32_t changed = 0;
+    for (uint32_t part = 0; part < parts; ++part)
+      changed += before.SelectPart(part).SerializeAsString() != after.SelectPart(part).SerializeAsString();
+    EXPECT_LE(2 * changed, parts);
+    EXPECT_EQ(changed > 0, std::ranges::max(before.RowsOfParts()) > most);
+    mended_ones += changed > 0 ? 1 : 0;
+  }
+  EXPECT_GT(mended_ones, 50);
 }
 
 TEST(Deal, CoversEveryKeyWithFewerRowsThanParts) {

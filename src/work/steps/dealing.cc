@@ -59,7 +59,8 @@ std::variant<StoredDeal, std::vector<Need>> DealFinally(const TaskInPlan& task,
     inputs = inputs.subspan(1);
   }
   if (inputs.empty()) return CountsFor(task);
-  const Deal deal(DealByCounts(task.plan.layout(), ListCounts::In(inputs[0])));
+  const Deal deal(
+      DealByCounts(task.plan.layout(), ListCounts::In(inputs[0]), task.findings.early_deal.get()));
   if (inputs.size() == 1) return WithSample(task.plan, {BaseRows(task, deal.SelectRuns(Selection::TALLIES))});
   return deal.Tallied(ListCounts::In(inputs[1]));
 }

@@ -47,7 +47,8 @@ void Loader::Advance() {
   kept_.reset();
   const auto& partition = loading_.relay.partition();
   if (!partition || build_turn_) return;
-  const uint64_t cuts = partition->deal() != nullptr ? partition->deal()->NameOfCuts() : 0;
+  const uint64_t cuts =
+      partition->deal() != nullptr ? Hash(partition->deal()->SelectPart(number_).SerializeAsString()) : 0;
   if (!supply_ || cuts != cuts_) {
     cuts_ = cuts;
     cuts_scope_.emplace(context_.runtime);
