@@ -83,7 +83,8 @@ constexpr double kStopsPerStripe = 3;
 // long as loading the base does. With so many neighbours, the elevator's loads hardly count any more.
 constexpr double kOpenQueriesPerRow = 0.1;
 constexpr double kOpenNeighboursPerRow = 2;
-constexpr double kPlentyOfRoom = 1.5;          // For stripes, over a worker's share.
+constexpr double kPlentyOfRoom = 1.5;  // For stripes, over a worker's share.
+constexpr uint32_t kFewWorkers = 8;    // Among so few, a busy stripe needs no copy once some are lost.
 constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
@@ -108,18 +109,20 @@ class Model {
         Consider({.workers = workers, .exchanges_base = true, .values_on_scratch = values_on_scratch}, best);
       if (is_tuned || workers < kFewestWorkersToThin) break;
     }
-    return best;
+    // Only now, or its larger blocks would send a job to scratch that fits in memory.
+    return best ? std::optional(WithElevator(*best)) : best;
   }
 
  private:
   // An elevator needs many open blocks, and gains from larger ones and from larger stripes. All three want
   // the memory that the usual layout leaves, so this tries each mix. It returns the usual one if none pays.
-  Prediction WithElevator(const Prediction& usual, const Arrangement& arrangement) const {
+  Prediction WithElevator(const Prediction& usual) const {
     const Layout& layout = usual.layout;
-    const uint32_t workers = arrangement.workers;
-    if (!layout.values_on_scratch() || !layout.exchanges_base() || layout.passes() > 1 || shape_.lists == 0 ||
-        workers < fleet_.workers())
+    if (!layout.values_on_scratch() || !layout.exchanges_base() || layout.passes() > 1 || shape_.lists == 0)
       return usual;
+    const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
+    const Arrangement arrangement{workers, layout.copies(), /*exchanges_base=*/true,
+                                  /*values_on_scratch=*/true};
     const bool may_grow = HasEvenBlocks(shape_);
     const double open_per_row = std::min(kOpenQueriesPerRow, kOpenNeighboursPerRow / shape_.neighbours());
     const double most_open =
@@ -151,8 +154,9 @@ class Model {
   // The tables give way to the blocks. But they keep their room for repairs and for copies of busy stripes.
   std::optional<Layout> FitElevator(const Layout& usual, const Arrangement& arrangement, uint32_t stripes,
                                     uint64_t block_rows, uint64_t open_queries) const {
-    const auto room_of = [](const Layout& layout) {
-      return std::min(kPlentyOfRoom, 1.0 * layout.max_stripes_per_worker() / layout.stripes_per_worker());
+    const auto room_of = [plenty =
+                              arrangement.workers > kFewWorkers ? kPlentyOfRoom : 1](const Layout& layout) {
+      return std::min(plenty, 1.0 * layout.max_stripes_per_worker() / layout.stripes_per_worker());
     };
     Tuning tuning = tuning_;
     tuning.set_stripes(stripes);
@@ -446,8 +450,7 @@ class Model {
 
   std::optional<Prediction> With(const Arrangement& arrangement) const {
     auto placed = Fit(arrangement);
-    if (!placed) return std::nullopt;
-    return WithElevator(Priced(*std::move(placed), arrangement.workers), arrangement);
+    return placed ? std::optional(Priced(*std::move(placed), arrangement.workers)) : std::nullopt;
   }
 
   Prediction Priced(Layout fitted, uint32_t workers) const {

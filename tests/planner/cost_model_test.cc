@@ -80,7 +80,7 @@ TEST(CostModel, AnElevatorAndItsOpenBlocksFitTheMemory) {
     return static_cast<uint32_t>(std::pow(most, std::uniform_real_distribution()(random)));
   };
   int elevators = 0;
-  for (int trial = 0; trial < 300; ++trial) {
+  for (int trial = 0; trial < 600; ++trial) {
     SCOPED_TRACE(trial);
     const uint32_t workers = up_to(600);
     const Fleet fleet = FleetOf(workers, up_to(16), uint64_t{1024} * up_to(32));
@@ -110,6 +110,15 @@ TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
   EXPECT_FALSE(Predict(ProbingShape(1'000'000, shape.base_rows, 256, 20), fleet, {}).layout.has_elevator());
   shape.lists = 0;
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
+}
+
+TEST(CostModel, NoJobThatFitsInMemoryGoesToScratchForAnElevator) {
+  JobSpec spec;
+  spec.set_k(20);
+  spec.set_approx(true);
+  spec.set_recall(0.95);
+  const Explanation explained = ExplainSizes(spec, 350'000, 2'048'000, 384, FleetOf(4, 1, 3500), {});
+  EXPECT_FALSE(explained.prediction.layout.values_on_scratch());
 }
 
 TEST(CostModel, ABaseLargerThanMemoryIsSweptInPasses) {

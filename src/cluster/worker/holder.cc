@@ -18,6 +18,8 @@ constexpr double kRestSeconds = 0.5;
 constexpr double kLeastRoom = 1.0 / 64;
 // Claims keep the queue full, so small tiles that come unasked get this much room besides.
 constexpr double kUnaskedRoom = 2;
+constexpr double kRememberedPace = 0.8;  // After each tile. Visitors cost far less than queries at home.
+constexpr double kTrustedWaits = 3;      // A queue's forecast counts up to so many times its age.
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 // Long tiles hardly gain from sharing a parcel. Those that another holder could take sooner even lose.
@@ -151,7 +153,7 @@ std::map<uint32_t, Elevator::Queue> Holder::Queues() const {
 }
 
 double Holder::SecondsOfQueues() const {
-  if (ridden_queries_ == 0) return INFINITY;
+  if (ridden_queries_ == 0) return 0;
   double queries = 0;
   for (const auto& [number, queue] : Queues()) queries += static_cast<double>(queue.queries);
   return queries * ridden_seconds_ / ridden_queries_;
@@ -299,8 +301,10 @@ Detached Holder::ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacke
     if (!outcome && *running_.at(tile.ticket)) declined.push_back(tile.ticket);
     if (!outcome) continue;
     if (ShareOfFullTile(context_.layout(), tile.ticket.queries) > 0.5) laps_.Add(seconds);
-    ridden_seconds_ += tile.ticket.rides ? seconds : 0;
-    ridden_queries_ += tile.ticket.rides ? tile.ticket.queries : 0;
+    if (tile.ticket.rides) {
+      ridden_seconds_ = kRememberedPace * ridden_seconds_ + seconds;
+      ridden_queries_ = kRememberedPace * ridden_queries_ + tile.ticket.queries;
+    }
     context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
     context_.CountReads(outcome->fetched);
     outcome->result.set_seconds(static_cast<float>(seconds));
@@ -341,11 +345,11 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
-  // Tiles wait long for a sound elevator too, so another copy can save only the work that is left.
+  // Tiles wait long for a sound elevator too. What tells a slow one is the work that it has left.
   const double left = SecondsOfQueues() + context_.runtime.Now() - idle_since_;
   for (const Ticket& offer : offers_) {
     const double waited = context_.runtime.Now() - std::max(offer.offered_at, built_at_);
-    const auto seconds = static_cast<float>(offer.rides ? std::min(waited, left) : waited);
+    const auto seconds = static_cast<float>(offer.rides ? std::min(kTrustedWaits * waited, left) : waited);
     if (seconds <= 1 || !StripeAt(offer.stripe)) continue;
     float& longest = (*heartbeat.mutable_waits())[offer.stripe];
     longest = std::max(longest, seconds);

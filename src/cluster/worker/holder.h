@@ -91,7 +91,7 @@ class Holder : public Duty {
   bool TakesTiles() const;
   bool HasTilesOf(uint32_t stripe) const;
   std::map<uint32_t, Elevator::Queue> Queues() const;
-  // For all tiles that wait for the elevator, at the pace so far.
+  // For all tiles that wait for the elevator, at the latest pace.
   double SecondsOfQueues() const;
   void ClaimMore();
   // Claims as many of the offers that pass as there is room for. Returns whether some room is left.
@@ -131,7 +131,7 @@ class Holder : public Duty {
   double resting_until_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;
-  double ridden_seconds_ = 0;  // Of the tiles that waited for the elevator.
+  double ridden_seconds_ = 0;  // Of the latest tiles that waited for the elevator.
   double ridden_queries_ = 0;
   double idle_share_ = 0;  // A moving average over ticks.
   Scope scope_{context_.runtime};
