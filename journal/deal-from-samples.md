@@ -92,3 +92,6 @@ The routed sample's own gain is the 7% of the bytes on the shuffled base, and th
 3. The early deal still waits for the slowest range of the queries, for their loads. It could go first, with the loads following.
 4. The sample has at most 8,192 queries, which is about 23 visits for each of 5,400 stripes. Cold stripes lean on the counts. Routing a larger one needs a step of its own.
 5. Relief is unchanged. One rule for further copies needs each worker's seconds of work left.
+6. **The simulator's `LossesCostLittleMoreThanTheirShare` fails**, and should come first. With one worker of 32 at a tenth of its speed, its seed takes 162 s against 137 undisturbed, and the bound is 156.
+   Over six seeds, undisturbed jobs fell from 157 to 149 s on average, and those with the slow worker went from 160 to 162. Two of the six now pass the bound, where none did. The cause is not known.
+   `simulate scale --workers 32 --queries 200000 --link inf --store inf --store-requests inf --message-cost 0 --only "one is 10x"` shows it.
