@@ -110,6 +110,9 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The cost of moving a byte](moving-bytes.md)
 - [Fewer bytes and messages, and the last passes over a row](fewer-bytes.md)
 - [Filling stripes while the base is read](filling-stripes.md)
+- [The data path: change it in place, or build a second one?](data-path.md)
+- [Dealing stripes from samples](deal-from-samples.md)
+- [The elevator: searching a stripe with all its values in memory](sweeps.md)
 - [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)
 
 ## Jobs on real machines

@@ -1,5 +1,7 @@
 # Dealing stripes from samples
 
+This code is in the history, and not in the tree. [The data path](data-path.md) says why, and how to bring it back.
+
 ## The problem
 
 In [the full job](full-run.md) the lists were known at 46 s, but stripes began to fill at 177 s. After the last read came three more steps: the counts of all lists, the final deal, and the tallies of the split lists.

@@ -1,5 +1,7 @@
 # The elevator: searching a stripe with all its values in memory
 
+This code is in the history, and not in the tree. [The data path](data-path.md) says why, and how to bring it back.
+
 Figures are from a Zen 5 virtual machine with a fast disk, at a load of 60 to 160 on 32 cores. **Runs of one program differed by up to 1.9x in CPU time**, so only
 counts, and runs side by side on the same cores, say much. *Old* is `5f79d8c`. Nothing ran on a fleet. No change here alters a row.
 
