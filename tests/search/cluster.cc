@@ -73,9 +73,10 @@ void Cluster::ChangeFleet() {
   for (; workers_.size() > size; workers_.pop_back()) world_.Crash(workers_.back());
   while (workers_.size() < size) {
     const WorkerOptions options{{kLeader}, dice_.Pick({1U, 4U}), sim::kWorkerBytes};
-    world_.Add({workers_.emplace_back(std::format("worker{}", started_++)),
-                [options](Runtime& runtime) { return MakeWorker(runtime, options); }, options.threads},
-               0);
+    world_.Add(
+        {workers_.emplace_back(std::format("worker{}", started_++)),
+         [options](Runtime& runtime) { return MakeWorker(runtime, options); }, /*host=*/"", options.threads},
+        0);
   }
   world_.timeline.RunFor(5);
 }
