@@ -10,3 +10,7 @@ target_link_libraries(share_bench PRIVATE nearjoin_cli)
 
 add_executable(route_bench route.cc)
 target_link_libraries(route_bench PRIVATE nearjoin_ivf)
+
+add_executable(sieve_bench sieve.cc)
+target_include_directories(sieve_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
+target_link_libraries(sieve_bench PRIVATE nearjoin_kernel nearjoin_table CLI11::CLI11)

@@ -11,12 +11,12 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/ragged.h"
+#include "kernel/first_rows.h"
 #include "kernel/peak.h"
 #include "kernel/seconds.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
 #include "kmeans/tree.h"
-#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -40,16 +40,6 @@ struct Options {
   uint32_t probes = 10;
   std::string target = SupportedTargets().front();
 };
-
-Rows ReadFirstRows(const std::filesystem::path& folder, size_t most_rows, Pool& pool) {
-  const auto store = OpenStore();
-  TableSpec spec;
-  spec.set_url(std::filesystem::weakly_canonical(folder));
-  const Snapshot snapshot = OpenSnapshot(*store, spec, pool);
-  RowRange range;
-  range.set_count(std::min<uint64_t>(most_rows, snapshot.rows()));
-  return ReadRows(*store, snapshot, range);
-}
 
 // An inverted file: k-means lists, and each query's nearest ones.
 struct Lists {
