@@ -49,7 +49,8 @@ struct Stripe {
   }
   void ForEachArray(const auto& take) {
     take(dims), take(values), take(list_of_row), take(centroids);
-    for (Visitors* some : {&home, &away}) take(some->values), take(some->offsets), take(some->lists), take(some->floors);
+    for (Visitors* some : {&home, &away})
+      take(some->values), take(some->offsets), take(some->lists), take(some->floors);
   }
 
   std::vector<uint32_t> dims;
@@ -88,11 +89,12 @@ Stripe MakeStripe(const Options& options) {
   tree.Narrow(pool);
   std::vector<uint32_t> list_of_row(base.rows);
   tree.Assign(base, list_of_row, pool);
-  const Hits nearest =
-      Shard({.pieces = {tree.centroids()}, .row_before = std::less<>()}, pool).Find({queries, options.probes}, pool);
+  const Hits nearest = Shard({.pieces = {tree.centroids()}, .row_before = std::less<>()}, pool)
+                           .Find({queries, options.probes}, pool);
   const auto stripe_of = [&](uint32_t list) { return list * options.stripes / tree.leaves(); };
   const auto probes_of = [&](size_t query) {
-    return std::span(nearest.rows).subspan(nearest.offsets[query], nearest.offsets[query + 1] - nearest.offsets[query]);
+    return std::span(nearest.rows)
+        .subspan(nearest.offsets[query], nearest.offsets[query + 1] - nearest.offsets[query]);
   };
   const auto add_probes = [&](size_t query, size_t stripe, Visitors& to) {
     std::ranges::copy_if(probes_of(query), std::back_inserter(to.lists),
@@ -120,7 +122,8 @@ Stripe MakeStripe(const Options& options) {
     Visitors& to = stripe_of(homes[query]) == middle ? stripe.home : stripe.away;
     Append(queries.Slice(query, 1), to.values);
     add_probes(query, middle, to);
-    const bool has_floor = &to == &stripe.away && at_home.offsets[query + 1] - at_home.offsets[query] == options.k;
+    const bool has_floor =
+        &to == &stripe.away && at_home.offsets[query + 1] - at_home.offsets[query] == options.k;
     to.floors.push_back(has_floor ? at_home.merits[at_home.offsets[query + 1] - 1] : -HUGE_VAL);
   }
   return stripe;
@@ -186,7 +189,8 @@ void Run(const Options& options) {
   ForceTarget(options.target);
   const Stripe stripe = CachedStripe(options);
   Pool pool(4);
-  const Shard shard(InputOf(stripe.Over(stripe.values), stripe.list_of_row, stripe.Over(stripe.centroids)), pool);
+  const Shard shard(InputOf(stripe.Over(stripe.values), stripe.list_of_row, stripe.Over(stripe.centroids)),
+                    pool);
   Time(options, stripe, shard, "home", stripe.home);
   Time(options, stripe, shard, "away", stripe.away);
 }

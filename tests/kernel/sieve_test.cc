@@ -277,6 +277,25 @@ TEST(Sieve, CopesWithMoreQueriesThanABatch) {
   ExpectSameEverywhere(listed, listed.SearchFor(2, kMargin));
 }
 
+// The first groups of a batch have no query within reach of any row, and the later ones have some.
+TEST(Sieve, ServesTheQueriesBetweenThoseOutOfReach) {
+  Listed listed(Shape::kClusters, 2500, 64, Metric::kCosine, /*is_double=*/false, /*asking=*/400);
+  std::ranges::fill(std::span(listed.list_of_row).first(1500), 0);
+  Search search = listed.SearchFor(3, kMargin);
+  HitsByQuery expected = AllPairs(listed, search);
+  std::vector<double> floors(expected.size(), -1);
+  for (size_t query = 0; query < floors.size(); ++query) {
+    if (query >= 150 && Hash(query) % 3 == 0) continue;
+    floors[query] = 10;
+    expected[query].clear();
+  }
+  search.floors = floors;
+  Pool this_thread;
+  HitsByQuery found;
+  Append(Shard(listed.input, this_thread).Find(search, this_thread), CountUpTo(2500), found);
+  EXPECT_TRUE(found == expected);
+}
+
 // Each width has adder trees of its own.
 TEST(Sieve, CountsTheSignsOfVectorsOfEveryWidth) {
   for (uint32_t dims = 64; dims <= 704; dims += 64) {

@@ -274,6 +274,13 @@ class Packer {
       signs.radii[berth] = fits ? row.radius : 0;
       for (const Anchor anchor : {kOrigin, kCentre})
         out_.biases[anchor][berth] = fits ? row.biases[anchor] : kNoCap;
+      const size_t word = cell_->first_panel * kPanelWords + within / kWordRows;
+      const auto raise = [&](float& most, float value) {
+        most = within % kWordRows == 0 ? value : std::max(most, value);
+      };
+      raise(signs.word_radii[word], signs.radii[berth]);
+      for (const Anchor anchor : {kOrigin, kCentre})
+        raise(signs.word_biases[anchor][word], out_.biases[anchor][berth]);
       if (!twins_.empty()) signs.twins[berth] = twins_[rows_[order_[within]]];
       for (uint32_t copy = out_.row_of_berth[berth]; copy != kNoCopy; copy = out_.next_copy[copy])
         signs.berth_of_row[copy] = berth;
@@ -395,6 +402,9 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
     signs.dims = SignedDims(space.stride());
     signs.words = Array<uint32_t>(next.first_panel * (kPanelRows / kWordRows) * signs.dims);
     signs.radii = Array<float>(next.first_berth);
+    for (Array<float>* by_word :
+         {&signs.word_radii, &signs.word_biases[kOrigin], &signs.word_biases[kCentre]})
+      *by_word = Zeros(next.first_panel * kPanelWords);
     signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_berth);
     signs.berth_of_row = Array<uint32_t>(base.rows());
   }
@@ -418,7 +428,7 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
 }
 
 uint64_t PackedSigns::BytesFor(uint64_t rows, uint64_t cells, size_t stride) {
-  return (rows + cells * kPanelRows) * SignedDims(stride) / 8 + 12 * rows + kPanelRows * stride;
+  return (rows + cells * kPanelRows) * (SignedDims(stride) + 3) / 8 + 12 * rows + kPanelRows * stride;
 }
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {

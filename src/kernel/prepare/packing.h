@@ -29,6 +29,7 @@ inline constexpr uint32_t kBlockRows = 512;
 inline constexpr uint32_t kBlockPanels = kBlockRows / kPanelRows;
 inline constexpr uint32_t kPlaneBytes = kBlockRows / 8;
 inline constexpr size_t kWordRows = 32;
+inline constexpr size_t kPanelWords = kPanelRows / kWordRows;
 
 // With more, a block would outgrow the first-level cache.
 inline constexpr size_t kMostSignedDims = 640;
@@ -80,6 +81,9 @@ struct PackedSigns {
   size_t dims = 0;
   Array<uint32_t> words;  // By block, dimension, berth. A bit is set where the row is below the centre.
   Array<float> radii;     // By berth.
+  // The largest of each kWordRows berths. A cell's begin at its first panel.
+  Array<float> word_radii;
+  std::array<Array<float>, kAnchors> word_biases;
   Array<uint32_t> berth_of_row;
   Array<Twin> twins;  // By berth, if the rows have any.
 };

@@ -26,7 +26,7 @@ HWY_INLINE Picked PickCoordinates(const Picking& picking, const float* point, fl
   const auto once = hn::Set(d, picking.least[0] * usual);
   const auto twice = hn::Set(d, picking.least[1] * usual);
   HWY_ALIGN uint32_t found[4][kMostSignedDims + kWidestVector];
-  size_t counts[4] = {};
+  uint32_t* ends[4] = {found[0], found[1], found[2], found[3]};
   auto places = hn::Mul(hn::Iota(du, 0), hn::Set(du, kPlaneBytes));
   for (const float* next = point + stride - dims; next < point + stride; next += kLanes) {
     const auto values = hn::Load(d, next);
@@ -36,25 +36,35 @@ HWY_INLINE Picked PickCoordinates(const Picking& picking, const float* point, fl
                                        hn::AndNot(below, hn::Lt(values, hn::Neg(once))), above, below};
 #pragma unroll
     for (size_t kind = 0; kind < 4; ++kind) {
-      hn::StoreU(hn::Compress(places, hn::RebindMask(du, kinds[kind])), du, found[kind] + counts[kind]);
-      counts[kind] += hn::CountTrue(d, kinds[kind]);
+      hn::StoreU(hn::Compress(places, hn::RebindMask(du, kinds[kind])), du, ends[kind]);
+      ends[kind] += hn::CountTrue(d, kinds[kind]);
     }
     places = hn::Add(places, hn::Set(du, kLanes * kPlaneBytes));
   }
   const hn::CappedTag<uint32_t, kHalfStep> some;
   const hn::Rebind<uint16_t, decltype(some)> shorts;
   Picked picked = {};
-  for (size_t kind = 0; kind < 4; ++kind) {
-    const size_t side = kind % 2;
-    const size_t room = picking.PicksOf(stride, kind / 2) / 2;
-    const auto filler = hn::Set(some, (dims + side) * kPlaneBytes);
-    for (size_t i = 0; i < room; i += hn::Lanes(some)) {
-      const auto is_found = hn::Lt(hn::Iota(some, i), hn::Set(some, counts[kind]));
-      hn::StoreU(hn::TruncateTo(shorts, hn::IfThenElse(is_found, hn::Load(some, found[kind] + i), filler)),
-                 shorts, picks + (i / kHalfStep + side) * kHalfStep + i);
+#pragma unroll
+  for (size_t twice = 0; twice < 2; ++twice) {
+    const size_t room = picking.PicksOf(stride, twice) / 2;
+#pragma unroll
+    for (size_t side = 0; side < 2; ++side) {
+      uint32_t* first = found[2 * twice + side];
+      uint32_t* end = ends[2 * twice + side];
+      picked[twice] += std::min<size_t>(end - first, room);
+#pragma nounroll
+      do {
+        hn::StoreU(hn::Set(du, (dims + side) * kPlaneBytes), du, end);
+      } while ((end += kLanes) < first + room);
     }
-    picked[kind / 2] += std::min(counts[kind], room);
-    picks += side * 2 * room;
+#pragma nounroll
+    for (size_t i = 0; i < room; i += kHalfStep, picks += kStepPicks) {
+#pragma unroll
+      for (size_t j = 0; j < kStepPicks; j += hn::Lanes(some)) {
+        const uint32_t* from = found[2 * twice + j / kHalfStep] + i + j % kHalfStep;
+        hn::StoreU(hn::TruncateTo(shorts, hn::Load(some, from)), shorts, picks + j);
+      }
+    }
   }
   return picked;
 }

@@ -21,7 +21,7 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 inline constexpr size_t kGroupQueries = 64;
 
 // A pair is its query's place in the group times kBlockRows, plus its row. It sorts as a uint32_t does.
-struct alignas(4) Promising {
+struct alignas(4) [[gnu::may_alias]] Promising {
   uint16_t place;  // Among the products.
   uint16_t pair;
 };
@@ -82,17 +82,16 @@ class Pairs {
 
   size_t size() const { return size_; }
 
-  // For each query of the group, before Multiply: its code, and for each word of rows, minus the least
-  // product that is wanted.
-  void SetCode(size_t query, const int8_t* values) { values_of_[query] = values; }
+  // For each query of the group, before Multiply, and each word of rows: minus the least product that is
+  // wanted.
   int32_t* HandicapsOf(size_t query) { return handicaps_ + query * kBlockWords; }
 
-  // Returns the pairs whose products are wanted. `codes` are the block's.
-  HWY_INLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
-    if (stride == 128) return Multiply<128>(codes, stride);
-    if (stride == 256) return Multiply<256>(codes, stride);
-    if (stride == 384) return Multiply<384>(codes, stride);
-    return Multiply<0>(codes, stride);
+  // Returns the pairs whose products are wanted. The group's codes lie one after another, as do the block's.
+  HWY_INLINE std::span<Promising> Multiply(const int8_t* queries, const uint8_t* rows, size_t stride) {
+    if (stride == 128) return Multiply<128>({queries, rows, stride});
+    if (stride == 256) return Multiply<256>({queries, rows, stride});
+    if (stride == 384) return Multiply<384>({queries, rows, stride});
+    return Multiply<0>({queries, rows, stride});
   }
 
   const int32_t* products() const { return products_; }
@@ -104,8 +103,6 @@ class Pairs {
   }
 
  private:
-  static constexpr size_t kPanelWords = kPanelRows / kWordRows;
-
   HWY_INLINE void EndAt(uint32_t* end) {
     size_ = end - pairs_;
     if (size_ > 0) std::fill_n(end, kLanes, pairs_[0]);
@@ -160,36 +157,58 @@ class Pairs {
     return kept;
   }
 
+  struct Codes {
+    const int8_t* queries;
+    const uint8_t* rows;
+    size_t stride;
+  };
+
+  // Where the parts of a vector of pairs lie. Loading these is cheaper than working them out one by one.
+  struct Places {
+    HWY_ALIGN uint32_t queries[kLanes];
+    HWY_ALIGN uint32_t rows[kLanes];
+    HWY_ALIGN uint32_t handicaps[kLanes];
+  };
+
+  static HWY_INLINE IntVector AddCodes(IntVector sums, const uint8_t* row, const int8_t* query) {
+#if HWY_TARGET == HWY_AVX3
+    if constexpr (kVnni) {
+      asm("vpdpbusd %2, %1, %0"
+          : "+v"(sums.raw)
+          : "v"(hn::Load(Bytes(), row).raw), "m"(*reinterpret_cast<const __m512i*>(query)));
+      return sums;
+    }
+#endif
+    return AddExactProducts(kVnni, sums, hn::Load(Bytes(), row), hn::Load(SignedBytes(), query));
+  }
+
   // The products of some pairs, plus their handicaps. Each is spread over a run of kLanes / kCount lanes.
   template <size_t kCount, size_t kStride>
-  HWY_INLINE IntVector SumsOf(const uint32_t* pairs, const uint8_t* codes, size_t stride) const {
+  HWY_INLINE IntVector SumsOf(const Places& places, size_t first, const Codes& codes) const {
     const Ints d;
     const auto fold = [d](IntVector low, IntVector high) HWY_ATTR {
       return hn::Add(hn::ConcatEven(d, high, low), hn::ConcatOdd(d, high, low));
     };
     if constexpr (kCount > 4) {
-      const IntVector low = SumsOf<kCount / 2, kStride>(pairs, codes, stride);
-      return fold(low, SumsOf<kCount / 2, kStride>(pairs + kCount / 2, codes, stride));
+      const IntVector low = SumsOf<kCount / 2, kStride>(places, first, codes);
+      return fold(low, SumsOf<kCount / 2, kStride>(places, first + kCount / 2, codes));
     } else {
       IntVector sums[4];
       const uint8_t* rows[4];
-      const int8_t* values[4];
+      const int8_t* queries[4];
       for (size_t i = 0; i < 4; ++i) {
         const hn::FixedTag<int32_t, 1> one;
-        size_t pair = pairs[i];
-        hwy::PreventElision(pair);  // Or the addresses would be worked out in vectors, which are busy.
-        sums[i] = hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + pair / kWordRows));
-        rows[i] = codes + pair % kBlockRows * stride;
-        values[i] = values_of_[pair / kBlockRows];
+        sums[i] =
+            hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + places.handicaps[first + i]));
+        rows[i] = codes.rows + places.rows[first + i];
+        queries[i] = codes.queries + places.queries[first + i];
       }
+      const size_t stride = kStride > 0 ? kStride : codes.stride;
       HWY_ASSUME(stride > 0);
 #pragma clang loop unroll_count(kStride > 0 && kLanes > 4 ? kStride / (4 * kLanes) : 1)
       for (size_t dim = 0; dim < stride; dim += hn::Lanes(Bytes())) {
 #pragma unroll
-        for (size_t i = 0; i < 4; ++i) {
-          sums[i] = AddExactProducts(kVnni, sums[i], hn::Load(Bytes(), rows[i] + dim),
-                                     hn::Load(SignedBytes(), values[i] + dim));
-        }
+        for (size_t i = 0; i < 4; ++i) sums[i] = AddCodes(sums[i], rows[i] + dim, queries[i] + dim);
       }
       return fold(fold(sums[0], sums[1]), fold(sums[2], sums[3]));
     }
@@ -197,32 +216,43 @@ class Pairs {
 
   // kStride is the stride, or 0 for any.
   template <size_t kStride>
-  HWY_NOINLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
+  HWY_NOINLINE std::span<Promising> Multiply(const Codes& given) {
     const Ints d;
+    const Words du;
+    const Codes codes = given;
     const size_t size = size_;
+    const WordVector stride = hn::Set(du, kStride > 0 ? kStride : codes.stride);
+    Places turns[2];
+    const auto place = [&](size_t first) HWY_ATTR {
+      const WordVector pairs = hn::LoadU(du, pairs_ + first);
+      Places& places = turns[first / kLanes % 2];
+      hn::Store(hn::Mul(hn::ShiftRight<std::countr_zero(kBlockRows)>(pairs), stride), du, places.queries);
+      hn::Store(hn::Mul(hn::And(pairs, hn::Set(du, kBlockRows - 1)), stride), du, places.rows);
+      hn::Store(hn::ShiftRight<std::countr_zero(kWordRows)>(pairs), du, places.handicaps);
+    };
+    place(0);
     size_t kept = 0;
     for (size_t first = 0; first < size; first += kLanes) {
-      const IntVector sums = SumsOf<kLanes, kStride>(pairs_ + first, codes, kStride > 0 ? kStride : stride);
-      HWY_ALIGN int32_t leads[kLanes];
-      hn::Store(sums, d, leads);
-      uint64_t wanted = hn::BitsFromMask(d, hn::Ge(sums, hn::Zero(d)));
-      for (wanted &= (1U << std::min(kLanes, size - first)) - 1; wanted != 0; wanted &= wanted - 1) {
-        const size_t lane = std::countr_zero(wanted);
-        const uint32_t pair = pairs_[first + lane];
-        promising_[kept] = {static_cast<uint16_t>(kept), static_cast<uint16_t>(pair)};
-        products_[kept++] = leads[lane] - handicaps_[pair / kWordRows];
-      }
+      place(first + kLanes);
+      const IntVector sums = SumsOf<kLanes, kStride>(turns[first / kLanes % 2], 0, codes);
+      // A branch on each pair would often be mispredicted.
+      const auto wanted = hn::And(hn::Ge(sums, hn::Zero(d)), hn::FirstN(d, std::min(kLanes, size - first)));
+      hn::StoreU(hn::Compress(sums, wanted), d, products_ + kept);
+      const WordVector pairs = hn::Compress(hn::LoadU(du, pairs_ + first), hn::RebindMask(du, wanted));
+      hn::StoreU(hn::Or(hn::ShiftLeft<16>(pairs), hn::Iota(du, kept)), du,
+                 reinterpret_cast<uint32_t*>(promising_ + kept));
+      kept += hn::CountTrue(d, wanted);
     }
+    for (size_t i = 0; i < kept; ++i) products_[i] -= handicaps_[promising_[i].pair / kWordRows];
     return {promising_, kept};
   }
 
   HWY_ALIGN uint32_t busy_words_[kGroupQueries * kBlockWords + kWidestVector];
   HWY_ALIGN uint32_t first_pairs_[kGroupQueries * kBlockWords + kWidestVector];  // Of each of those.
   HWY_ALIGN int32_t handicaps_[kGroupQueries * kBlockWords];
-  const int8_t* values_of_[kGroupQueries];
-  uint32_t pairs_[kGroupQueries * kBlockRows + kWidestVector];
+  uint32_t pairs_[kGroupQueries * kBlockRows + 2 * kWidestVector];
   Promising promising_[kGroupQueries * kBlockRows + kWidestVector];
-  int32_t products_[kGroupQueries * kBlockRows];
+  int32_t products_[kGroupQueries * kBlockRows + kWidestVector];
   size_t size_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <bit>
 #include <bitset>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "kernel/workers.h"
@@ -21,30 +22,74 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
+// Asks for some bytes, and perhaps a few more, in runs of cache lines. That spares most of a loop's cost.
+inline constexpr size_t kRunBytes = 4 * kCacheLine;
+HWY_INLINE void PrefetchRuns(const void* start, size_t bytes) {
+#pragma nounroll
+  for (size_t offset = 0; offset < bytes; offset += kRunBytes)
+    PrefetchFar(static_cast<const char*>(start) + offset, kRunBytes);
+}
+
 // Bytes that will soon be needed. They are asked for in steps, since all at once they would stall the core.
 class Forecast {
  public:
-  // Of so many values from `first` on, as far as the array goes.
-  template <typename T>
-  HWY_INLINE void Set(const Array<T>& array, size_t first, size_t count, size_t steps) {
-    const auto bytes = std::as_bytes(array.Span(first, std::min(count, array.size() - first)));
-    next_ = bytes.data();
-    end_ = next_ + bytes.size();
-    step_ = DivideUp(bytes.size(), steps * kCacheLine);
+  HWY_INLINE void Set(const void* start, size_t bytes, size_t steps) {
+    next_ = static_cast<const char*>(start);
+    left_ = bytes;
+    step_ = RoundUp(DivideUp(bytes, steps), kRunBytes);
   }
 
   HWY_INLINE void Step() {
-    const std::byte* line = next_;
-#pragma nounroll
-    for (size_t left = step_; line < end_ && left > 0; --left, line += kCacheLine) PrefetchFar(line, 1);
-    next_ = line;
+    if (left_ == 0) return;
+    const size_t bytes = std::min(left_, step_);
+    PrefetchRuns(next_, bytes);
+    next_ += bytes;
+    left_ -= bytes;
   }
 
  private:
-  const std::byte* next_ = nullptr;
-  const std::byte* end_ = nullptr;
+  const char* next_ = nullptr;
+  size_t left_ = 0;
   size_t step_ = 0;
 };
+
+HWY_INLINE QueryCode CopyCode(QueryCode code, size_t stride, int8_t* values) {
+  const SignedBytes d;
+#pragma clang loop unroll(disable)
+  for (size_t dim = 0; dim < stride; dim += hn::Lanes(d)) {
+    hn::Store(hn::Load(d, code.values + dim), d, values + dim);
+    hwy::PreventElision(values);  // Or it would become a call.
+  }
+  code.values = values;
+  return code;
+}
+
+// As RoundQuery, with only what a sieve reads.
+HWY_INLINE QueryCode RoundOffset(const Space& space, const float* offset, float length, int8_t* values) {
+  const Floats d;
+  const float scale = ScaleFor(space, offset, length, kQueryCodes);
+  const float inverse = 1 / scale;
+  auto squares = hn::Zero(d);
+  auto sums = hn::Zero(Ints());
+  for (size_t dim = 0, stride = space.stride(); dim < stride; dim += 4 * kLanes) {
+    IntVector codes[4];
+    auto some_squares = hn::Zero(d);
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      const auto exact = hn::Load(d, offset + dim + i * kLanes);
+      codes[i] = hn::NearestIntInRange(Ints(), hn::Mul(exact, hn::Set(d, inverse)));
+      const auto error = hn::NegMulAdd(hn::ConvertTo(d, codes[i]), hn::Set(d, scale), exact);
+      some_squares = hn::MulAdd(error, error, some_squares);
+      sums = hn::Add(sums, codes[i]);
+    }
+    squares = hn::Add(squares, some_squares);
+    hn::Store(hn::OrderedDemote2To(SignedBytes(), hn::OrderedDemote2To(Shorts(), codes[0], codes[1]),
+                                   hn::OrderedDemote2To(Shorts(), codes[2], codes[3])),
+              SignedBytes(), values + dim);
+  }
+  const float residual = Length(hn::ReduceSum(d, squares));
+  return {values, scale, inverse, length + residual, residual, 0, hn::ReduceSum(Ints(), sums)};
+}
 
 template <bool kVnni>
 class Sieve final : public Scanner {
@@ -59,7 +104,7 @@ class Sieve final : public Scanner {
         counters_{CounterFor<kFarPicking>(stride_), CounterFor<kNearPicking>(stride_)},
         collector_(top_k),
         offset_(stride_),
-        centred_values_(kBatchQueries * queries.code_stride()),
+        codes_(kBatchQueries * stride_),
         centred_picks_(kBatchQueries * kNearPicking.PicksOf(stride_)),
         sifter_(margin_),
         found_list_(1, kBlockRows + top_k.most_waiting() + kWidestVector, /*capped=*/true) {
@@ -67,22 +112,21 @@ class Sieve final : public Scanner {
   }
 
   void Scan(std::span<const ScanTask> tasks, std::span<const uint32_t> /*home_of_query*/) override {
-    for (size_t task = 0; task < tasks.size(); ++task) {
-      const auto [queries, cells, centre_terms] = tasks[task];
-      const size_t batches = DivideUp(queries.size(), kBatchQueries);
-      for (size_t batch = 0; batch < batches; ++batch) {
-        const std::span<const uint32_t> some = PartOf(queries, batch, batches);
-        if (task + batch == 0) expected_queries_ = some;
-        Plan(some, &centre_terms[some.data() - queries.data()], cells.begin);
-        if (batch + 1 < batches) {
-          expected_queries_ = PartOf(queries, batch + 1, batches);
-        } else if (task + 1 < tasks.size()) {
-          expected_queries_ =
-              PartOf(tasks[task + 1].queries, 0, DivideUp(tasks[task + 1].queries.size(), kBatchQueries));
-        }
-        for (uint32_t cell = cells.begin; cell < cells.end; ++cell)
-          Meet({visits_, some.size()}, packed_.cells[cell]);
+    std::vector<ScanTask> batches;
+    for (const auto& [queries, cells, centre_terms] : tasks) {
+      for (size_t batch = 0, count = DivideUp(queries.size(), kBatchQueries); batch < count; ++batch) {
+        const std::span<const uint32_t> some = PartOf(queries, batch, count);
+        batches.push_back({some, cells, centre_terms.subspan(some.data() - queries.data(), some.size())});
       }
+    }
+    batches.emplace_back();
+    expected_queries_ = FirstGroupOf(batches[0].queries);
+    for (size_t i = 0; i + 1 < batches.size(); ++i) {
+      batch_ = batches[i];
+      next_batch_ = batches[i + 1];
+      list_ = shard_.cell_map.cells()[batch_.cells.begin].list;
+      has_met_twins_ = false;
+      for (uint32_t cell = batch_.cells.begin; cell < batch_.cells.end; ++cell) Meet(cell);
     }
   }
 
@@ -93,6 +137,7 @@ class Sieve final : public Scanner {
     QueryCode code;
     uint32_t query;
     Anchor anchor;             // Of the code.
+    bool is_within_reach;      // Of the present cell.
     bool floor_may_leap;       // Until taking the likeliest rows first has ruled out few others.
     bool probes_much_earlier;  // Than its EarlierLists hold.
     float centre_term;
@@ -109,32 +154,37 @@ class Sieve final : public Scanner {
 
   using Limits = int32_t[kBlockWords];  // The highest count that passes, by word.
 
+  static std::span<const uint32_t> FirstGroupOf(std::span<const uint32_t> queries) {
+    return queries.first(std::min(kGroupQueries, queries.size()));
+  }
+
   HWY_INLINE void ExpectQuery() {
     if (expected_queries_.empty()) return;
     const uint32_t query = expected_queries_.front();
     expected_queries_ = expected_queries_.subspan(1);
     PrefetchFar(&queries_.facts[query], 1);
     PrefetchFar(&top_k_[query], 1);
-    PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
-    PrefetchFar(queries_.code(query), stride_);
+    if (expects_points_) PrefetchRuns(queries_.point(query), stride_ * sizeof(float));
+    if (expects_codes_) {
+      PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
+      PrefetchFar(queries_.code(query), stride_);
+    }
     if (Spills()) PrefetchFar(top_k_.ProbesOf(query).data(), kCacheLine + 1);
   }
 
-  HWY_NOINLINE void Plan(std::span<const uint32_t> queries, const float* centre_terms, uint32_t number) {
+  // Brings some of the batch's queries to its list. The next ones are fetched while these are counted.
+  HWY_NOINLINE void Enter(size_t begin, size_t end) {
     constexpr size_t kAhead = 3;
     while (!expected_queries_.empty()) ExpectQuery();
-    const PackedCell& cell = packed_.cells[number];
-    list_ = shard_.cell_map.cells()[number].list;
-    has_met_twins_ = false;
-    for (size_t q = 0; q < queries.size(); ++q) {
+    const auto& [queries, cells, centre_terms] = batch_;
+    const uint32_t number = cells.begin;
+    size_t centred = 0;
+    size_t near = 0;
+    for (size_t q = begin; q < end; ++q) {
       if (const size_t later = q + kAhead;
-          later < queries.size() &&
-          AnchorOfSigns(shard_.space, queries_.facts[queries[later]], cell, centre_terms[later]) == kCentre)
-        PrefetchFar(queries_.point(queries[later]), stride_ * sizeof(float));
-      if (const size_t later = q + 2 * kAhead; later < queries.size()) {
-        __builtin_prefetch(&queries_.facts[queries[later]]);
-        if (Spills()) Prefetch(top_k_.ProbesOf(queries[later]).data(), kCacheLine);
-      }
+          !expects_points_ && later < end &&
+          AnchorOfSigns(shard_.space, queries_.facts[queries[later]], *cell_, centre_terms[later]) == kCentre)
+        PrefetchRuns(queries_.point(queries[later]), stride_ * sizeof(float));
       Visit& visit = visits_[q];
       const QueryFacts& query = queries_.facts[queries[q]];
       visit.query = queries[q];
@@ -148,11 +198,16 @@ class Sieve final : public Scanner {
         visit.bearing.SpareCopies(shard_, queries_, visit.query, number);
       const float squares = visit.bearing.distance * visit.bearing.distance;
       visit.anchor = visit.bearing.is_near ? kCentre : kOrigin;
+      int8_t* values = &codes_[q * stride_];
       visit.code = visit.anchor == kOrigin
-                       ? query.code
-                       : RoundQuery(shard_.space, offset_.data(), Length(squares),
-                                    &centred_values_[q * queries_.code_stride()], offset_.data());
+                       ? CopyCode(query.code, stride_, values)
+                       : RoundOffset(shard_.space, offset_.data(), Length(squares), values);
+      centred += visit.bearing.anchor == kCentre;
+      near += visit.bearing.is_near;
     }
+    expects_points_ = 2 * centred > end - begin;
+    expects_codes_ = 8 * near < 7 * (end - begin);
+    expected_queries_ = FirstGroupOf(end < queries.size() ? queries.subspan(end) : next_batch_.queries);
   }
 
   // Returns whether those are all.
@@ -171,7 +226,31 @@ class Sieve final : public Scanner {
     return false;
   }
 
-  HWY_NOINLINE void Meet(std::span<Visit> visits, const PackedCell& cell) {
+  // Each group of queries meets the first block as soon as it is ready, while its data are still at hand.
+  HWY_NOINLINE void Meet(uint32_t number) {
+    cell_ = &packed_.cells[number];
+    const size_t visits = batch_.queries.size();
+    size_t within_reach = 0;
+    for (uint32_t first = 0; first < cell_->berths; first += kBlockRows) {
+      if (first > 0 && within_reach == 0) return;
+      if (first > 0) TakeBlock(number, first, within_reach);
+      for (size_t begin = 0; begin < visits; begin += kGroupQueries) {
+        const std::span group(visits_ + begin, std::min(kGroupQueries, visits - begin));
+        if (first == 0) {
+          if (number == batch_.cells.begin) Enter(begin, begin + group.size());
+          const size_t more = ApproachCell(group);
+          if (more > 0 && within_reach == 0) TakeBlock(number, 0, visits - begin);
+          within_reach += more;
+        }
+        if (std::ranges::any_of(group, &Visit::is_within_reach)) Sift(group);
+      }
+      Offer();
+    }
+  }
+
+  // Returns how many of the visits are within reach.
+  HWY_NOINLINE size_t ApproachCell(std::span<Visit> visits) const {
+    const PackedCell cell = *cell_;
     size_t within_reach = 0;
     for (Visit& visit : visits) {
       const QueryFacts& query = queries_.facts[visit.query];
@@ -180,35 +259,41 @@ class Sieve final : public Scanner {
       const float needed = visit.floor - approach.centre_value - approach.slacks[kOrigin];
       visit.centre_value = approach.centre_value;
       visit.slack = approach.slacks[visit.anchor];
-      meeting_[within_reach] = &visit;
-      within_reach += !(cell.filtered && shard_.prune && IsOutOfReach(query, cell, needed));
+      visit.is_within_reach = !(cell.filtered && shard_.prune && IsOutOfReach(query, cell, needed));
+      within_reach += visit.is_within_reach;
     }
-    cell_ = &cell;
-    for (first_ = 0; within_reach > 0 && first_ < cell.berths; first_ += kBlockRows) {
-      words_ = cell.WordsOfBlock(first_);
-      signs_.Take(packed_.signs, cell, first_);
-      sifter_.Take(packed_, cell, first_);
-      ExpectNextBlock(within_reach);
-      for (size_t first = 0; first < within_reach; first += kGroupQueries)
-        Sift({meeting_ + first, std::min(kGroupQueries, within_reach - first)});
-      Offer();
+    return within_reach;
+  }
+
+  HWY_NOINLINE void TakeBlock(uint32_t number, uint32_t first, size_t visits) {
+    first_ = first;
+    words_ = cell_->WordsOfBlock(first);
+    signs_.Take(packed_.signs, *cell_, first);
+    sifter_.Take(packed_, *cell_, first);
+    if (has_met_twins_)
+      PrefetchFar(&packed_.signs.twins[cell_->first_berth + first], words_ * kWordRows * sizeof(Twin));
+    fetched_.fill(std::exchange(fetches_whole_block_, false) ? UINT64_MAX : 0);
+    if (first + kBlockRows < cell_->berths) {
+      ExpectBlock(*cell_, first + kBlockRows, visits, visits);
+    } else if (number + 1 < batch_.cells.end) {
+      ExpectBlock(cell_[1], 0, visits, visits);
+    } else if (!next_batch_.queries.empty()) {
+      ExpectBlock(packed_.cells[next_batch_.cells.begin], 0, next_batch_.queries.size(), visits);
     }
   }
 
-  // Blocks lie one after another. If the last had more suspects than rows, the next will need most of its
-  // codes.
-  HWY_INLINE void ExpectNextBlock(size_t visits) {
+  // Fetches a block that so many will visit, in so many steps. If its suspects should be a good share of its
+  // rows, that takes in all its codes.
+  HWY_INLINE void ExpectBlock(const PackedCell& cell, uint32_t first, size_t visits, size_t steps) {
     const PackedSigns& signs = packed_.signs;
-    next_signs_.Set(signs.words, signs.OfBlock(*cell_, first_) - signs.words.data() + words_ * signs.dims,
-                    kBlockWords * signs.dims, visits);
-    if (has_met_twins_)
-      PrefetchFar(&signs.twins[cell_->first_berth + first_], words_ * kWordRows * sizeof(Twin));
-    fetched_.fill(fetches_whole_blocks_ ? UINT64_MAX : 0);
-    fetches_whole_blocks_ =
-        std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->berths;
-    if (fetches_whole_blocks_)
-      next_codes_.Set(packed_.codes, cell_->first_code + (first_ + kBlockRows) * stride_,
-                      kBlockRows * stride_, visits);
+    const size_t rows = std::min(kBlockRows, cell.berths - first);
+    next_signs_.Set(signs.OfBlock(cell, first), cell.WordsOfBlock(first) * signs.dims * sizeof(uint32_t),
+                    steps);
+    fetches_whole_block_ = cell.filtered && 2 * visits * recent_suspects_ > recent_rows_;
+    next_codes_.Set(packed_.CodeOf(cell, cell.first_berth + first), fetches_whole_block_ ? rows * stride_ : 0,
+                    steps);
+    recent_suspects_ -= recent_suspects_ / 4;
+    recent_rows_ += steps * words_ * kWordRows - recent_rows_ / 4;
   }
 
   HWY_NOINLINE void Count(const Bearing& bearing, Counts& counts) const {
@@ -255,19 +340,24 @@ class Sieve final : public Scanner {
   }
 
   // Where many rows pass, the floor that the likeliest give rules out most of the others.
-  HWY_NOINLINE void Sift(std::span<Visit* const> group) {
+  HWY_NOINLINE void Sift(std::span<Visit> group) {
     // Where hits are rare, it is quicker to count again for them than to keep all counts.
     counted_ = &counts_[counted_ == &counts_[0]];
-    counted_->are_kept = 4 * std::exchange(offers_, 0) > offering_.size() || group[0]->floor <= kNoFloor;
+    counted_->are_kept = 4 * std::exchange(offers_, 0) > offering_.size() || group[0].floor <= kNoFloor;
     HWY_ALIGN Limits limits[kGroupQueries];
-    for (size_t q = 0; q < group.size(); ++q) FindLimits(*group[q], limits[q]);
+    for (size_t q = 0; q < group.size(); ++q) FindLimits(group[q], limits[q]);
     for (size_t q = 0; q < group.size(); ++q) {
+      const Visit* visit = &group[q];
+      if (!visit->is_within_reach) [[unlikely]] {
+        suspects_[q] = {};
+        continue;
+      }
       ExpectQuery();
       next_signs_.Step();
       next_codes_.Step();
       // The counting itself runs far enough ahead for the rest.
-      Prefetch(group[std::min(q + 1, group.size() - 1)]->bearing.picks, 4 * kCacheLine + 1);
-      Pass(group[q]->bearing, limits[q], suspects_[q], counted_->are_kept ? &counted_->of_visit[q] : nullptr);
+      Prefetch(visit[q + 1 < group.size()].bearing.picks, 4 * kCacheLine + 1);
+      Pass(visit->bearing, limits[q], suspects_[q], counted_->are_kept ? &counted_->of_visit[q] : nullptr);
     }
 
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
@@ -276,10 +366,10 @@ class Sieve final : public Scanner {
     std::bitset<kGroupQueries> crowded;
     for (size_t q = 0; q < group.size(); ++q) {
       Plane& rows = suspects_[q];
-      if (closes_berths) KeepOpen(group[q]->query, rows);
-      if (!group[q]->floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 3 * likeliest) [[likely]]
+      if (closes_berths) KeepOpen(group[q].query, rows);
+      if (!group[q].floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 3 * likeliest) [[likely]]
         continue;
-      if (!counted_->are_kept) Count(group[q]->bearing, counted_->of_visit[q]);
+      if (!counted_->are_kept) Count(group[q].bearing, counted_->of_visit[q]);
       others[q] = std::exchange(rows, FewestDiffering(counted_->of_visit[q], rows, likeliest));
       for (size_t word = 0; word < kBlockWords; ++word) others[q].words[word] &= ~rows.words[word];
       crowded.set(q);
@@ -290,17 +380,17 @@ class Sieve final : public Scanner {
     for (size_t q = 0; q < group.size(); ++q) {
       Plane& rows = suspects_[q] = {};
       if (!crowded[q]) continue;
-      FindLimits(*group[q], limits[q]);
-      Pass(group[q]->bearing, limits[q], rows, nullptr);
+      FindLimits(group[q], limits[q]);
+      Pass(group[q].bearing, limits[q], rows, nullptr);
       for (size_t word = 0; word < kBlockWords; ++word) rows.words[word] &= others[q].words[word];
-      group[q]->floor_may_leap = 8 * RowsIn(rows) < 7 * RowsIn(others[q]) || group[q]->floor <= kNoFloor;
+      group[q].floor_may_leap = 8 * RowsIn(rows) < 7 * RowsIn(others[q]) || group[q].floor <= kNoFloor;
     }
     Decide(group);
   }
 
   // Multiplies the suspects' codes. Those that may still reach the floor are left for the next Offer, so that
   // what it needs arrives from memory while another group is counted.
-  HWY_NOINLINE void Decide(std::span<Visit* const> group) {
+  HWY_NOINLINE void Decide(std::span<Visit> group) {
     Offer();
     const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_berth + first_);
     Plane all = {};
@@ -314,7 +404,7 @@ class Sieve final : public Scanner {
         PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
       fetched_[panel] |= wanted[panel];
     }
-    suspects_of_block_ += pairs_.size();
+    recent_suspects_ += pairs_.size();
     offering_ = group;
     offered_counts_ = counted_;
     promising_ = cell_->filtered ? Multiply(group, codes) : pairs_.All();
@@ -323,9 +413,9 @@ class Sieve final : public Scanner {
     ExpectOffer();
   }
 
-  HWY_NOINLINE PanelsOfBits DropMetTwins(std::span<Visit* const> group) {
+  HWY_NOINLINE PanelsOfBits DropMetTwins(std::span<Visit> group) {
     const uint32_t* earlier[kGroupQueries];
-    for (size_t q = 0; q < group.size(); ++q) earlier[q] = earlier_[group[q] - visits_].lists;
+    for (size_t q = 0; q < group.size(); ++q) earlier[q] = earlier_[&group[q] - visits_].lists;
     const Twin* twins = &packed_.signs.twins[cell_->first_berth + first_];
     return pairs_.Keep([&](size_t q, size_t row) HWY_ATTR {
       const Words d;
@@ -337,31 +427,30 @@ class Sieve final : public Scanner {
   }
 
   // Returns the pairs whose products may reach the floor.
-  HWY_INLINE std::span<Promising> Multiply(std::span<Visit* const> group, const uint8_t* codes) {
+  HWY_INLINE std::span<Promising> Multiply(std::span<Visit> group, const uint8_t* codes) {
     const int zero_point = ZeroPoint(shard_.space);
     for (size_t q = 0; q < group.size(); ++q) {
-      const Visit& visit = *group[q];
+      const Visit& visit = group[q];
       const float needed = visit.floor - visit.centre_value - visit.slack;
-      pairs_.SetCode(q, visit.code.values);
       for (size_t word = 0; word < kBlockWords; word += kLanes)
         hn::Store(sifter_.Handicaps(visit.code, visit.anchor, zero_point, needed, word), Ints(),
                   pairs_.HandicapsOf(q) + word);
     }
-    return pairs_.Multiply(codes, stride_);
+    return pairs_.Multiply(group[0].code.values, codes, stride_);
   }
 
   HWY_INLINE bool Spills() const { return packed_.signs.twins.size() > 0; }
   HWY_INLINE size_t BerthOf(Promising hit) const {
     return cell_->first_berth + first_ + hit.pair % kBlockRows;
   }
-  HWY_INLINE uint32_t QueryOf(Promising hit) const { return offering_[hit.pair / kBlockRows]->query; }
+  HWY_INLINE uint32_t QueryOf(Promising hit) const { return offering_[hit.pair / kBlockRows].query; }
 
   HWY_NOINLINE void ExpectOffer() const {
     uint32_t query = UINT32_MAX;
     for (const Promising hit : promising_) {
       const size_t berth = BerthOf(hit);
       __builtin_prefetch(&packed_.row_of_berth[berth]);
-      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows]->anchor][berth]);
+      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows].anchor][berth]);
       __builtin_prefetch(&packed_.signs.radii[berth]);
       if (std::exchange(query, QueryOf(hit)) != QueryOf(hit)) top_k_.PrefetchWaiting(query);
     }
@@ -370,7 +459,7 @@ class Sieve final : public Scanner {
   HWY_NOINLINE void Offer() {
     for (std::span<Promising> hits = std::exchange(promising_, {}); !hits.empty(); ++offers_) {
       const size_t q = hits[0].pair / kBlockRows;
-      Visit& visit = *offering_[q];
+      Visit& visit = offering_[q];
       Counts& counts = offered_counts_->of_visit[offered_counts_->are_kept ? q : 0];
       if (!offered_counts_->are_kept) Count(visit.bearing, counts);
       Estimates found = found_list_.View(0);
@@ -442,18 +531,24 @@ class Sieve final : public Scanner {
   const Counter counters_[2];  // By Bearing::is_near.
   Collector collector_;
   Array<float> offset_;
-  // What the next batch and the next block need, and has yet to be fetched.
+  // What the next group and the next block need, and has yet to be fetched.
   std::span<const uint32_t> expected_queries_;
+  bool expects_points_ = false;
+  bool expects_codes_ = true;
   Forecast next_signs_;
   Forecast next_codes_;
-  bool fetches_whole_blocks_ = false;
+  bool fetches_whole_block_ = false;
+  // Of the last few blocks: their suspects, and their rows times their visits.
+  size_t recent_suspects_ = 0;
+  size_t recent_rows_ = 0;
 
   // The batch.
+  ScanTask batch_;
+  ScanTask next_batch_;
   uint32_t list_ = 0;
   Visit visits_[kBatchQueries];
-  Array<int8_t> centred_values_;
+  Array<int8_t> codes_;  // By visit.
   Array<uint16_t> centred_picks_;
-  Visit* meeting_[kBatchQueries];
   EarlierLists earlier_[kBatchQueries];
   bool has_met_twins_ = false;
 
@@ -464,7 +559,6 @@ class Sieve final : public Scanner {
   SignBlock signs_;
   Sifter sifter_;
   PanelsOfBits fetched_ = {};  // The rows whose codes the batch has asked for.
-  size_t suspects_of_block_ = 0;
 
   // Of the group and of the last one, in turn.
   struct GroupCounts {
@@ -478,7 +572,7 @@ class Sieve final : public Scanner {
   Pairs<kVnni> pairs_;
 
   // The last group, until it is offered.
-  std::span<Visit* const> offering_;
+  std::span<Visit> offering_;
   GroupCounts* offered_counts_ = nullptr;
   size_t offers_ = 0;
   std::span<Promising> promising_;

@@ -18,7 +18,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Judges the rows of one block by the largest bias and radius of their panels.
+// Judges the rows of one block by the largest bias and radius of their words.
 class Sifter {
  public:
   explicit Sifter(float margin) : margin_(margin) {}
@@ -27,15 +27,17 @@ class Sifter {
   HWY_INLINE void Take(const PackedBase& packed, const PackedCell& cell, uint32_t first) {
     for (size_t word = 0; word < kBlockWords; ++word) {
       const size_t berth = std::min<size_t>(first + word * kWordRows, cell.berths);
-      const size_t panel = cell.first_panel + std::min<size_t>(berth, cell.berths - 1) / kPanelRows;
+      const size_t place =
+          cell.first_panel * kPanelWords + std::min<size_t>(berth, cell.berths - 1) / kWordRows;
+      const size_t panel = place / kPanelWords;
       rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.berths - berth)) - 1;
-      radii_[word] = packed.radii[panel];
+      radii_[word] = packed.signs.word_radii[place];
       inverse_radii_[word] = 1 / radii_[word];
       residuals_[word] = packed.residuals[panel];
       scales_[word] = packed.scales[panel];
       inverse_scales_[word] = packed.inverse_scales[panel];
       for (const Anchor anchor : {kOrigin, kCentre})
-        biases_[anchor][word] = packed.panel_biases[anchor][panel];
+        biases_[anchor][word] = packed.signs.word_biases[anchor][place];
     }
   }
 
