@@ -82,16 +82,17 @@ class Pairs {
 
   size_t size() const { return size_; }
 
-  // For each query of the group, before Multiply, and each word of rows: minus the least product that is
-  // wanted.
+  // For each query of the group, before Multiply: its code, and for each word of rows, minus the least
+  // product that is wanted.
+  void SetCode(size_t query, const int8_t* values) { values_of_[query] = values; }
   int32_t* HandicapsOf(size_t query) { return handicaps_ + query * kBlockWords; }
 
-  // Returns the pairs whose products are wanted. The group's codes lie one after another, as do the block's.
-  HWY_INLINE std::span<Promising> Multiply(const int8_t* queries, const uint8_t* rows, size_t stride) {
-    if (stride == 128) return Multiply<128>({queries, rows, stride});
-    if (stride == 256) return Multiply<256>({queries, rows, stride});
-    if (stride == 384) return Multiply<384>({queries, rows, stride});
-    return Multiply<0>({queries, rows, stride});
+  // Returns the pairs whose products are wanted. `codes` are the block's.
+  HWY_INLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
+    if (stride == 128) return Multiply<128>(codes, stride);
+    if (stride == 256) return Multiply<256>(codes, stride);
+    if (stride == 384) return Multiply<384>(codes, stride);
+    return Multiply<0>(codes, stride);
   }
 
   const int32_t* products() const { return products_; }
@@ -157,12 +158,6 @@ class Pairs {
     return kept;
   }
 
-  struct Codes {
-    const int8_t* queries;
-    const uint8_t* rows;
-    size_t stride;
-  };
-
   // Where the parts of a vector of pairs lie. Loading these is cheaper than working them out one by one.
   struct Places {
     HWY_ALIGN uint32_t queries[kLanes];
@@ -184,14 +179,14 @@ class Pairs {
 
   // The products of some pairs, plus their handicaps. Each is spread over a run of kLanes / kCount lanes.
   template <size_t kCount, size_t kStride>
-  HWY_INLINE IntVector SumsOf(const Places& places, size_t first, const Codes& codes) const {
+  HWY_INLINE IntVector SumsOf(const Places& places, size_t first, const uint8_t* codes, size_t stride) const {
     const Ints d;
     const auto fold = [d](IntVector low, IntVector high) HWY_ATTR {
       return hn::Add(hn::ConcatEven(d, high, low), hn::ConcatOdd(d, high, low));
     };
     if constexpr (kCount > 4) {
-      const IntVector low = SumsOf<kCount / 2, kStride>(places, first, codes);
-      return fold(low, SumsOf<kCount / 2, kStride>(places, first + kCount / 2, codes));
+      const IntVector low = SumsOf<kCount / 2, kStride>(places, first, codes, stride);
+      return fold(low, SumsOf<kCount / 2, kStride>(places, first + kCount / 2, codes, stride));
     } else {
       IntVector sums[4];
       const uint8_t* rows[4];
@@ -200,10 +195,9 @@ class Pairs {
         const hn::FixedTag<int32_t, 1> one;
         sums[i] =
             hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + places.handicaps[first + i]));
-        rows[i] = codes.rows + places.rows[first + i];
-        queries[i] = codes.queries + places.queries[first + i];
+        rows[i] = codes + places.rows[first + i];
+        queries[i] = values_of_[places.queries[first + i]];
       }
-      const size_t stride = kStride > 0 ? kStride : codes.stride;
       HWY_ASSUME(stride > 0);
 #pragma clang loop unroll_count(kStride > 0 && kLanes > 4 ? kStride / (4 * kLanes) : 1)
       for (size_t dim = 0; dim < stride; dim += hn::Lanes(Bytes())) {
@@ -216,25 +210,24 @@ class Pairs {
 
   // kStride is the stride, or 0 for any.
   template <size_t kStride>
-  HWY_NOINLINE std::span<Promising> Multiply(const Codes& given) {
+  HWY_NOINLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
     const Ints d;
     const Words du;
-    const Codes codes = given;
     const size_t size = size_;
-    const WordVector stride = hn::Set(du, kStride > 0 ? kStride : codes.stride);
+    if (kStride > 0) stride = kStride;
     Places turns[2];
     const auto place = [&](size_t first) HWY_ATTR {
       const WordVector pairs = hn::LoadU(du, pairs_ + first);
       Places& places = turns[first / kLanes % 2];
-      hn::Store(hn::Mul(hn::ShiftRight<std::countr_zero(kBlockRows)>(pairs), stride), du, places.queries);
-      hn::Store(hn::Mul(hn::And(pairs, hn::Set(du, kBlockRows - 1)), stride), du, places.rows);
+      hn::Store(hn::ShiftRight<std::countr_zero(kBlockRows)>(pairs), du, places.queries);
+      hn::Store(hn::Mul(hn::And(pairs, hn::Set(du, kBlockRows - 1)), hn::Set(du, stride)), du, places.rows);
       hn::Store(hn::ShiftRight<std::countr_zero(kWordRows)>(pairs), du, places.handicaps);
     };
     place(0);
     size_t kept = 0;
     for (size_t first = 0; first < size; first += kLanes) {
       place(first + kLanes);
-      const IntVector sums = SumsOf<kLanes, kStride>(turns[first / kLanes % 2], 0, codes);
+      const IntVector sums = SumsOf<kLanes, kStride>(turns[first / kLanes % 2], 0, codes, stride);
       // A branch on each pair would often be mispredicted.
       const auto wanted = hn::And(hn::Ge(sums, hn::Zero(d)), hn::FirstN(d, std::min(kLanes, size - first)));
       hn::StoreU(hn::Compress(sums, wanted), d, products_ + kept);
@@ -250,6 +243,7 @@ class Pairs {
   HWY_ALIGN uint32_t busy_words_[kGroupQueries * kBlockWords + kWidestVector];
   HWY_ALIGN uint32_t first_pairs_[kGroupQueries * kBlockWords + kWidestVector];  // Of each of those.
   HWY_ALIGN int32_t handicaps_[kGroupQueries * kBlockWords];
+  const int8_t* values_of_[kGroupQueries];
   uint32_t pairs_[kGroupQueries * kBlockRows + 2 * kWidestVector];
   Promising promising_[kGroupQueries * kBlockRows + kWidestVector];
   int32_t products_[kGroupQueries * kBlockRows + kWidestVector];

@@ -53,17 +53,6 @@ class Forecast {
   size_t step_ = 0;
 };
 
-HWY_INLINE QueryCode CopyCode(QueryCode code, size_t stride, int8_t* values) {
-  const SignedBytes d;
-#pragma clang loop unroll(disable)
-  for (size_t dim = 0; dim < stride; dim += hn::Lanes(d)) {
-    hn::Store(hn::Load(d, code.values + dim), d, values + dim);
-    hwy::PreventElision(values);  // Or it would become a call.
-  }
-  code.values = values;
-  return code;
-}
-
 // As RoundQuery, with only what a sieve reads.
 HWY_INLINE QueryCode RoundOffset(const Space& space, const float* offset, float length, int8_t* values) {
   const Floats d;
@@ -104,7 +93,7 @@ class Sieve final : public Scanner {
         counters_{CounterFor<kFarPicking>(stride_), CounterFor<kNearPicking>(stride_)},
         collector_(top_k),
         offset_(stride_),
-        codes_(kBatchQueries * stride_),
+        centred_values_(kBatchQueries * stride_),
         centred_picks_(kBatchQueries * kNearPicking.PicksOf(stride_)),
         sifter_(margin_),
         found_list_(1, kBlockRows + top_k.most_waiting() + kWidestVector, /*capped=*/true) {
@@ -164,6 +153,8 @@ class Sieve final : public Scanner {
     expected_queries_ = expected_queries_.subspan(1);
     PrefetchFar(&queries_.facts[query], 1);
     PrefetchFar(&top_k_[query], 1);
+    if (const auto own_lists = top_k_.search().own_lists; !own_lists.empty())
+      PrefetchFar(&own_lists[query], 1);
     if (expects_points_) PrefetchRuns(queries_.point(query), stride_ * sizeof(float));
     if (expects_codes_) {
       PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
@@ -198,10 +189,9 @@ class Sieve final : public Scanner {
         visit.bearing.SpareCopies(shard_, queries_, visit.query, number);
       const float squares = visit.bearing.distance * visit.bearing.distance;
       visit.anchor = visit.bearing.is_near ? kCentre : kOrigin;
-      int8_t* values = &codes_[q * stride_];
-      visit.code = visit.anchor == kOrigin
-                       ? CopyCode(query.code, stride_, values)
-                       : RoundOffset(shard_.space, offset_.data(), Length(squares), values);
+      visit.code = visit.anchor == kOrigin ? query.code
+                                           : RoundOffset(shard_.space, offset_.data(), Length(squares),
+                                                         &centred_values_[q * stride_]);
       centred += visit.bearing.anchor == kCentre;
       near += visit.bearing.is_near;
     }
@@ -432,11 +422,12 @@ class Sieve final : public Scanner {
     for (size_t q = 0; q < group.size(); ++q) {
       const Visit& visit = group[q];
       const float needed = visit.floor - visit.centre_value - visit.slack;
+      pairs_.SetCode(q, visit.code.values);
       for (size_t word = 0; word < kBlockWords; word += kLanes)
         hn::Store(sifter_.Handicaps(visit.code, visit.anchor, zero_point, needed, word), Ints(),
                   pairs_.HandicapsOf(q) + word);
     }
-    return pairs_.Multiply(group[0].code.values, codes, stride_);
+    return pairs_.Multiply(codes, stride_);
   }
 
   HWY_INLINE bool Spills() const { return packed_.signs.twins.size() > 0; }
@@ -547,7 +538,7 @@ class Sieve final : public Scanner {
   ScanTask next_batch_;
   uint32_t list_ = 0;
   Visit visits_[kBatchQueries];
-  Array<int8_t> codes_;  // By visit.
+  Array<int8_t> centred_values_;
   Array<uint16_t> centred_picks_;
   EarlierLists earlier_[kBatchQueries];
   bool has_met_twins_ = false;
