@@ -61,9 +61,10 @@ void Collector::Offer(uint32_t query, Estimates& found) {
   } else {
     waiting.Append(found);
     // A screen or a sieve gains from every rise of the floor. Most of what a sieve offers gives none.
-    const size_t enough = top_k_.estimates_for_floor();
-    const bool may_gain = top_k_.capped() ? CountAbove(state.Floor(), waiting) >= enough + enough / 16
-                                          : top_k_.shard().space.prefixes().size() > 1;
+    const bool may_gain = top_k_.capped()
+                              ? std::ranges::any_of(std::span(found.lows, found.size),
+                                                    [&](float low) { return low > state.Floor(); })
+                              : top_k_.shard().space.prefixes().size() > 1;
     if (may_gain && found.size * 33 > waiting.size) Narrow(query, waiting);
   }
   state.waiting.store(waiting.size, std::memory_order_relaxed);

@@ -61,17 +61,6 @@ float ReachedByBest(const Estimates& estimates, size_t k) {
   return Bisect(maxima, subsets, k);
 }
 
-size_t CountAbove(float floor, const Estimates& estimates) {
-  const Floats d;
-  size_t above = 0;
-#pragma nounroll
-  for (size_t i = 0; i < estimates.size; i += kLanes) {
-    above += hn::CountTrue(d, hn::MaskedGt(hn::FirstN(d, std::min(kLanes, estimates.size - i)),
-                                           hn::LoadU(d, estimates.lows + i), hn::Set(d, floor)));
-  }
-  return above;
-}
-
 void DropBelow(float floor, Estimates& estimates) {
   const Floats d;
   const hn::RebindToUnsigned<Floats> du;
@@ -97,15 +86,10 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kernel {
 
 HWY_EXPORT(ReachedByBest);
-HWY_EXPORT(CountAbove);
 HWY_EXPORT(DropBelow);
 
 float ReachedByBest(const Estimates& estimates, size_t k) {
   return HWY_DYNAMIC_DISPATCH(ReachedByBest)(estimates, k);
-}
-
-size_t CountAbove(float floor, const Estimates& estimates) {
-  return HWY_DYNAMIC_DISPATCH(CountAbove)(floor, estimates);
 }
 
 void DropBelow(float floor, Estimates& estimates) { HWY_DYNAMIC_DISPATCH(DropBelow)(floor, estimates); }

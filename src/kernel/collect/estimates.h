@@ -83,9 +83,6 @@ class EstimateLists {
 // A number that at least k of the low estimates reach, and seldom many more. There must be k candidates.
 float ReachedByBest(const Estimates& estimates, size_t k);
 
-// How many of the low estimates lie above the floor.
-size_t CountAbove(float floor, const Estimates& estimates);
-
 // Drops the candidates whose upper bound is below the floor.
 void DropBelow(float floor, Estimates& estimates);
 

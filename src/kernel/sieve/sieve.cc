@@ -22,14 +22,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Asks for some bytes, and perhaps a few more, in runs of cache lines. That spares most of a loop's cost.
-inline constexpr size_t kRunBytes = 4 * kCacheLine;
-HWY_INLINE void PrefetchRuns(const void* start, size_t bytes) {
-#pragma nounroll
-  for (size_t offset = 0; offset < bytes; offset += kRunBytes)
-    PrefetchFar(static_cast<const char*>(start) + offset, kRunBytes);
-}
-
 // Bytes that will soon be needed. They are asked for in steps, since all at once they would stall the core.
 class Forecast {
  public:
@@ -42,12 +34,16 @@ class Forecast {
   HWY_INLINE void Step() {
     if (left_ == 0) return;
     const size_t bytes = std::min(left_, step_);
-    PrefetchRuns(next_, bytes);
+#pragma nounroll
+    for (size_t offset = 0; offset < bytes; offset += kRunBytes) PrefetchFar(next_ + offset, kRunBytes);
     next_ += bytes;
     left_ -= bytes;
   }
 
  private:
+  // Whole runs spare most of the loop's cost.
+  static constexpr size_t kRunBytes = 4 * kCacheLine;
+
   const char* next_ = nullptr;
   size_t left_ = 0;
   size_t step_ = 0;
@@ -155,7 +151,6 @@ class Sieve final : public Scanner {
     PrefetchFar(&top_k_[query], 1);
     if (const auto own_lists = top_k_.search().own_lists; !own_lists.empty())
       PrefetchFar(&own_lists[query], 1);
-    if (expects_points_) PrefetchRuns(queries_.point(query), stride_ * sizeof(float));
     if (expects_codes_) {
       PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
       PrefetchFar(queries_.code(query), stride_);
@@ -169,13 +164,16 @@ class Sieve final : public Scanner {
     while (!expected_queries_.empty()) ExpectQuery();
     const auto& [queries, cells, centre_terms] = batch_;
     const uint32_t number = cells.begin;
-    size_t centred = 0;
     size_t near = 0;
     for (size_t q = begin; q < end; ++q) {
       if (const size_t later = q + kAhead;
-          !expects_points_ && later < end &&
+          later < end &&
           AnchorOfSigns(shard_.space, queries_.facts[queries[later]], *cell_, centre_terms[later]) == kCentre)
-        PrefetchRuns(queries_.point(queries[later]), stride_ * sizeof(float));
+        Prefetch(queries_.point(queries[later]), stride_ * sizeof(float));
+      if (const size_t later = q + 2 * kAhead; later < end) {
+        __builtin_prefetch(&queries_.facts[queries[later]]);
+        if (Spills()) Prefetch(top_k_.ProbesOf(queries[later]).data(), kCacheLine);
+      }
       Visit& visit = visits_[q];
       const QueryFacts& query = queries_.facts[queries[q]];
       visit.query = queries[q];
@@ -192,10 +190,8 @@ class Sieve final : public Scanner {
       visit.code = visit.anchor == kOrigin ? query.code
                                            : RoundOffset(shard_.space, offset_.data(), Length(squares),
                                                          &centred_values_[q * stride_]);
-      centred += visit.bearing.anchor == kCentre;
       near += visit.bearing.is_near;
     }
-    expects_points_ = 2 * centred > end - begin;
     expects_codes_ = 8 * near < 7 * (end - begin);
     expected_queries_ = FirstGroupOf(end < queries.size() ? queries.subspan(end) : next_batch_.queries);
   }
@@ -524,8 +520,7 @@ class Sieve final : public Scanner {
   Array<float> offset_;
   // What the next group and the next block need, and has yet to be fetched.
   std::span<const uint32_t> expected_queries_;
-  bool expects_points_ = false;
-  bool expects_codes_ = true;
+  bool expects_codes_ = true;  // Near visits make their own, and their own picks.
   Forecast next_signs_;
   Forecast next_codes_;
   bool fetches_whole_block_ = false;
