@@ -25,7 +25,7 @@ struct Picking {
 };
 
 // Near a query so many rows pass that a better guess repays more picks.
-inline constexpr Picking kFarPicking{{0.85F, 1.5F}, {4, 2}, 0.82F};
+inline constexpr Picking kFarPicking{{1.1F, 1.9F}, {3, 1}, 0.73F};
 inline constexpr Picking kNearPicking{{0.55F, 1.3F}, {6, 3}, 0.94F};
 
 }  // namespace nearjoin::kernel
