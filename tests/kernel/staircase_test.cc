@@ -29,6 +29,22 @@ void ExpectAtFinalFloors(const Table& base, const Table& queries, Metric metric,
   ExpectSame(ExpectBruteForce(input, search), hits);
 }
 
+// Its spectrum decays. Tables with one `world` have one centre.
+Table Cluster(size_t rows, uint32_t dims, double spread, uint64_t world, uint64_t seed) {
+  const auto draw = [](size_t count, uint64_t start) {
+    std::mt19937_64 random(start);
+    std::normal_distribution<double> normal;
+    std::vector<double> values(count);
+    for (double& value : values) value = normal(random);
+    return values;
+  };
+  const std::vector<double> centre = draw(dims, world);
+  std::vector<double> values = draw(rows * dims, Hash(world, seed));
+  for (size_t i = 0; i < values.size(); ++i)
+    values[i] = (centre[i % dims] + spread * values[i]) / std::sqrt(1 + static_cast<double>(i % dims) / 4);
+  return {values, dims, false};
+}
+
 // Points on a line lose nothing by projection, and their tails are parallel.
 TEST(Staircase, PointsOnALine) {
   std::mt19937_64 random(1);
@@ -142,6 +158,18 @@ TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
     }
   }
   EXPECT_GT(adopted, 20);
+}
+
+// The best rows of far queries are the few at the near edge of a cell. They are picked from its panels, and
+// only their columns are unpacked.
+TEST(Staircase, FarQueriesNeedFewRows) {
+  for (const uint32_t dims : {7, 50, 130}) {
+    for (const size_t rows : {61, 1001, 5003}) {
+      const Table base = Cluster(rows, dims, 0.5, 1, 1);
+      const Table queries = Cluster(70, dims, 0.2, 2, 2);
+      for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, queries, metric, 2);
+    }
+  }
 }
 
 TEST(Staircase, IsChosenForClustersAndNotForNoise) {

@@ -61,6 +61,7 @@ std::vector<Shortcut> Shortcuts() {
           {"kept stripes"},
           {"staircase", kExact, {"--match-on"}},
           {"declined staircase", kExact, {"--match-on"}},
+          {"picked rows", kExact, {"--match-on"}},
           {"slices", kExact, {"--match-on"}},
           {"equal queries", kExact, {"--match-on", "--where"}},
           {"sketches", kExact, {"--match-on"}},

@@ -101,14 +101,20 @@ struct TileRows {
   size_t groups;
 };
 
+struct Idle {
+  void operator()() const {}
+};
+
 template <size_t kQueries, size_t kVectors, typename Form>
 struct RegisterTile {
   using Sums = IntVector[kQueries][kVectors];
 
-  // `stride` is that of the queries' points.
-  HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows) {
+  // `stride` is that of the queries' points. Calls meanwhile() for each group of the codes.
+  template <typename Meanwhile = Idle>
+  HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows,
+                          const Meanwhile& meanwhile = {}) {
     ForEach([&](size_t q, size_t v) { sums[q][v] = hn::Zero(Ints()); });
-    Multiply(queries, stride, rows);
+    Multiply(queries, stride, rows, meanwhile);
   }
 
   // A pair's sum begins at its row's start, less its query's threshold.
@@ -117,17 +123,18 @@ struct RegisterTile {
     ForEach([&](size_t q, size_t v) {
       sums[q][v] = hn::Sub(hn::Load(Ints(), starts + v * kLanes), hn::Set(Ints(), thresholds[q]));
     });
-    Multiply(queries, stride, rows);
+    Multiply(queries, stride, rows, Idle());
   }
 
-  HWY_INLINE void Multiply(const int8_t* const* queries, size_t stride, const TileRows& rows) {
+  HWY_INLINE void Multiply(const int8_t* const* queries, size_t stride, const TileRows& rows,
+                           const auto& meanwhile) {
     HWY_ASSUME(rows.groups > 0);
     if constexpr (Form::kWide || !Form::kShortSums) {
-      Accumulate(queries, rows, 0, rows.groups, sums);
+      Accumulate(queries, rows, 0, rows.groups, sums, meanwhile);
     } else {
       constexpr size_t kStep = kShortSumDims / kGroupBytes;
       for (size_t first = 0; first < rows.groups; first += kStep) {
-        AddShortSums(queries, stride, rows, first, std::min(rows.groups, first + kStep));
+        AddShortSums(queries, stride, rows, first, std::min(rows.groups, first + kStep), meanwhile);
       }
     }
   }
@@ -140,12 +147,13 @@ struct RegisterTile {
   }
 
   static HWY_INLINE void Accumulate(const int8_t* const* queries, const TileRows& rows, size_t first,
-                                    size_t end, Sums& into) {
+                                    size_t end, Sums& into, const auto& meanwhile) {
     const hn::Repartition<uint8_t, Ints> d8;
     const uint8_t* codes = rows.codes + first * rows.width * kGroupBytes;
     HWY_ASSUME(first < end);
 #pragma nounroll
     for (size_t group = first; group < end; ++group, codes += rows.width * kGroupBytes) {
+      meanwhile();
       ForEach([&](size_t q, size_t v) {
         const IntVector row_codes = hn::BitCast(Ints(), hn::LoadU(d8, codes + v * kLanes * kGroupBytes));
         into[q][v] = AddProducts<Form>(into[q][v], row_codes, BroadcastGroup(queries[q], group));
@@ -155,7 +163,7 @@ struct RegisterTile {
 
   // The halves wrap around on the way, but end as true products, which the codes' ranges keep in 16 bits.
   HWY_INLINE void AddShortSums(const int8_t* const* queries, size_t stride, const TileRows& rows,
-                               size_t first, size_t end) {
+                               size_t first, size_t end, const auto& meanwhile) {
     const Ints d;
     const Shorts d16;
     Sums halves;
@@ -164,7 +172,7 @@ struct RegisterTile {
       const IntVector after = BroadcastGroup(queries[q] + stride, end - 1);
       halves[q][v] = hn::BitCast(d, hn::Sub(hn::BitCast(d16, before), hn::BitCast(d16, after)));
     });
-    Accumulate(queries, rows, first, end, halves);
+    Accumulate(queries, rows, first, end, halves, meanwhile);
     ForEach([&](size_t q, size_t v) {
       sums[q][v] =
           hn::Add(sums[q][v], hn::WidenMulPairwiseAdd(d, hn::BitCast(d16, halves[q][v]), hn::Set(d16, 1)));

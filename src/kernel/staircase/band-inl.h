@@ -7,9 +7,13 @@
 #endif
 
 #include <algorithm>
+#include <bitset>
+#include <cstring>
 #include <span>
 
+#include "base/choices.h"
 #include "kernel/prepare/prepared_shard.h"
+#include "kernel/staircase/read_ahead.h"
 #include "kernel/staircase/rungs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -50,10 +54,11 @@ struct Band {
   const uint32_t* row_of_berth = nullptr;
 };
 
-// One thread's copy of one band after another, row by row.
-class UnpackedBand : public Band {
+// The band that one thread is meeting. Its codes are turned into rows only once picking them from the panels
+// has cost as much, since a far band is asked for few.
+class OpenBand : public Band {
  public:
-  UnpackedBand(const PreparedShard& shard, std::span<const uint32_t> rungs)
+  OpenBand(const PreparedShard& shard, std::span<const uint32_t> rungs)
       : row_stride(RoundUp(shard.space.stride(), kCacheLine)),
         shard_(shard),
         rungs_(rungs),
@@ -61,25 +66,50 @@ class UnpackedBand : public Band {
         rows_(most_rows_ * row_stride),
         tails_(rungs.size() * most_rows_) {}
 
-  void Unpack(const Band& band) {
+  HWY_NOINLINE void Open(const Band& band, ReadAhead& ahead) {
     if (band.panels == panels) return;
     Band::operator=(band);
-    const size_t groups = shard_.packed.groups;
-    const size_t stride = shard_.space.stride();
+    unpacked_.reset();
+    is_unpacked_ = false;
+    picks_left_ = size_t{size} * shard_.packed.groups / kUnpackedPerPick;
     for (size_t first = 0; first < size; first += kLanes) {
-      const size_t start = first / kPanelRows * kPanelRows;
-      const TileRows column{panels + (start * groups + first - start) * kGroupBytes,
-                            std::min<size_t>(kPanelRows, size - start), groups};
-      uint8_t* rows = &rows_[first * row_stride];
-      if (stride < row_stride) std::fill_n(rows, kLanes * row_stride, 0);
-      FromPanel(column, rows, row_stride);
-      MeasureRungs(shard_.space, column, rungs_, [&](size_t rung, auto tails, auto) {
+      ahead.Fetch(kLanes);
+      MeasureRungs(shard_.space, CodesFrom(first), rungs_, [&](size_t rung, auto tails, auto) {
         hn::Store(tails, Floats(), &tails_[rung * most_rows_ + first]);
       });
     }
     for (size_t rung = 0; rung < rungs_.size(); ++rung) mean_tails[rung] = MeanOf(tails(rung), size);
   }
 
+  // Announces that so many groups of codes will be wanted. Unpacks the band if picking them costs too much.
+  HWY_INLINE void Expect(size_t picks) {
+    if (is_unpacked_) return;
+    if (Pays("picked rows", picks < picks_left_)) {
+      NoteShortcut("picked rows", picks > 0);
+      picks_left_ -= std::min(picks, picks_left_);
+      return;
+    }
+    for (size_t berth = 0; berth < size; berth += kLanes) Unpack(berth);
+    is_unpacked_ = true;
+  }
+
+  // Makes code() valid for a berth.
+  HWY_INLINE void Unpack(size_t berth) {
+    if (!unpacked_[berth / kLanes]) UnpackColumn(berth / kLanes);
+  }
+
+  // Copies some groups of a berth's code to a place in a whole panel.
+  HWY_INLINE void Pick(size_t berth, size_t first_group, size_t end_group,
+                       uint8_t* HWY_RESTRICT place) const {
+    const TileRows from = CodesFrom(berth);
+#pragma clang loop vectorize(disable) unroll_count(4)
+    for (size_t group = first_group; group < std::min(end_group, from.groups); ++group) {
+      std::memcpy(place + group * kPanelRows * kGroupBytes, from.codes + group * from.width * kGroupBytes,
+                  kGroupBytes);
+    }
+  }
+
+  bool is_unpacked() const { return is_unpacked_; }
   // Followed by zeros from the points' stride to row_stride.
   const uint8_t* code(size_t berth) const { return &rows_[berth * row_stride]; }
   // By berth: the squared length of a code beyond the prefix.
@@ -89,11 +119,30 @@ class UnpackedBand : public Band {
   float mean_tails[kMostRungs] = {};
 
  private:
+  static constexpr size_t kUnpackedPerPick = 12;
+
+  HWY_INLINE TileRows CodesFrom(size_t berth) const {
+    const size_t groups = shard_.packed.groups;
+    const size_t start = berth / kPanelRows * kPanelRows;
+    return {panels + (start * groups + berth - start) * kGroupBytes,
+            std::min<size_t>(kPanelRows, size - start), groups};
+  }
+
+  HWY_NOINLINE void UnpackColumn(size_t column) {
+    unpacked_[column] = true;
+    uint8_t* rows = &rows_[column * kLanes * row_stride];
+    if (shard_.space.stride() < row_stride) std::fill_n(rows, kLanes * row_stride, 0);
+    FromPanel(CodesFrom(column * kLanes), rows, row_stride);
+  }
+
   const PreparedShard& shard_;
   const std::span<const uint32_t> rungs_;
   const size_t most_rows_;
   Array<uint8_t> rows_;
   Array<float> tails_;
+  std::bitset<kMostCellRows / kLanes> unpacked_;  // By column.
+  bool is_unpacked_ = false;
+  size_t picks_left_ = 0;
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

@@ -22,12 +22,13 @@ class Climber {
  public:
   static constexpr size_t kQueries = Form::kMatrix ? MatrixTile::kCodes : kTileQueries;
 
-  Climber(const QueryGroups& groups, const Steps& steps, const UnpackedBand& band, TopKState& top_k,
-          Collector& collector)
+  Climber(const QueryGroups& groups, const Steps& steps, OpenBand& band, TopKState& top_k,
+          Collector& collector, ReadAhead& ahead)
       : space_(top_k.shard().space),
         groups_(groups),
         steps_(steps),
         band_(band),
+        ahead_(ahead),
         matrix_(Form::kMatrix ? groups.rungs.back() : 0, kMostGroupQueries / MatrixTile::kCodes),
         stride_(space_.stride()),
         most_suspects_(std::min(kMostSuspects, kQueries * (top_k.k() + 40))),
@@ -42,15 +43,13 @@ class Climber {
     }
   }
 
-  // The tiles leave memory idle, so each asks for a few lines of these.
-  void FetchMeanwhile(std::span<const uint8_t> codes) { to_fetch_ = codes; }
-
   // `floors` are by berth of the group, and are raised.
   HWY_NOINLINE void Climb(const QueryGroup& group, float* floors) {
     group_ = &group;
     floors_ = floors;
     ready_rungs_ = 0;
     PrepareRung(0);
+    band_.Expect(steps_.row_count * rungs_[0].groups);
     for (size_t row = 0, first = 0;; row += kPanelRows) {
       while (first < steps_.query_count && steps_.Reach(first + kQueries - 1) <= row) first += kQueries;
       if (first >= steps_.query_count) break;
@@ -75,8 +74,6 @@ class Climber {
   static constexpr int32_t kHighestStart = 3 << 28;
   static constexpr int32_t kNoRow = -kHighestStart;
   static constexpr int32_t kNoQuery = 1 << 30;
-
-  static constexpr size_t kFetchedBytes = kQueries * kCacheLine;
 
   // Costs are in cycles, roughly, for a tile's queries and one panel.
   static constexpr int32_t kNever = 1 << 24;
@@ -104,10 +101,7 @@ class Climber {
     const uint32_t* queries = kSorted ? steps_.queries : steps_.nearest;
     size_t multiplied = first;
     while (first < last) {
-      if (to_fetch_.size() >= kFetchedBytes) {
-        PrefetchFar(to_fetch_.data(), kFetchedBytes);
-        to_fetch_ = to_fetch_.subspan(kFetchedBytes);
-      }
+      ahead_.Fetch(kQueries);
       const Rung& rung = rungs_[panel.rung];
       const PanelRows rows = kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung);
       SuspectRows* end = suspects_.end;
@@ -229,10 +223,6 @@ class Climber {
   HWY_NOINLINE void Gather(size_t first, size_t rung) {
     matrix_.ForgetPanel();
     const uint32_t* rows = steps_.rows + first;
-    for (size_t row = 0; rung == 0 && row < kPanelRows; row += kLanes) {
-      const auto berths = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kBerthMask));
-      hn::Store(hn::Mul(berths, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
-    }
     const int32_t* start_of_berth = start_of_berth_[rung];
     int32_t* HWY_RESTRICT starts = starts_;
 #pragma clang loop vectorize(disable) unroll_count(8)
@@ -241,7 +231,20 @@ class Climber {
       std::fill(starts + (steps_.row_count - first), starts + kPanelRows, kNoRow);
 
     const size_t first_dim = rung == 0 ? 0 : RoundUp(groups_.rungs[rung - 1], kBlockBytes);
-    const size_t end_dim = groups_.rungs[rung];
+    const size_t end_dim = RoundUp(groups_.rungs[rung], kBlockBytes);
+    const size_t count = std::min<size_t>(kPanelRows, steps_.row_count - first);
+    if (rung > 0) band_.Expect(count * (end_dim - first_dim) / kGroupBytes);
+    if (!band_.is_unpacked()) {
+      for (size_t row = 0; row < count; ++row) {
+        band_.Pick(rows[row] & kBerthMask, first_dim / kGroupBytes, end_dim / kGroupBytes,
+                   &gathered_[row * kGroupBytes]);
+      }
+      return;
+    }
+    for (size_t row = 0; row < kPanelRows; row += kLanes) {
+      const auto berths = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kBerthMask));
+      hn::Store(hn::Mul(berths, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
+    }
     const uint8_t* codes = band_.code(0);
     for (size_t row = 0; row < kPanelRows; row += kLanes)
       ToPanel(codes, code_places_ + row, first_dim, end_dim, 0, &gathered_[row * kGroupBytes]);
@@ -298,14 +301,14 @@ class Climber {
   const Space& space_;
   const QueryGroups& groups_;
   const Steps& steps_;
-  const UnpackedBand& band_;
+  OpenBand& band_;
+  ReadAhead& ahead_;
   MatrixTile matrix_;
   const size_t stride_;
   const size_t most_suspects_;
   const int32_t suspect_cost_;
   Rung rungs_[kMostRungs];
   Suspects<Form> suspects_;
-  std::span<const uint8_t> to_fetch_;
 
   // Of the current staircase.
   const QueryGroup* group_ = nullptr;

@@ -41,7 +41,7 @@ class GroupScanner {
         collector_(top_k_),
         band_(shard_, groups_.rungs),
         steps_(groups_, Climber<Form>::kQueries),
-        climber_(groups_, steps_, band_, top_k_, collector_),
+        climber_(groups_, steps_, band_, top_k_, collector_, ahead_),
         most_berths_(std::min(kBatchBerths + kMostGroupQueries, groups_.query_of_berth.size())),
         floors_(most_berths_),
         homes_(most_berths_),
@@ -164,7 +164,7 @@ class GroupScanner {
       if (!shard_.packed.cells[cell].filtered) MeetUnfiltered(cell, skip);
     }
     ForEachStaircase(cells, skip, [&](const Entry& entry, const Band& band) {
-      band_.Unpack(band);
+      band_.Open(band, ahead_);
       climber_.Climb(groups_.groups[entry.group], &floors_[entry.berth]);
     });
   }
@@ -189,7 +189,7 @@ class GroupScanner {
     const auto flush = [&] {
       for (size_t entry = 0; entry < entries_.size(); ++entry) ProjectQueries(entry, {bands, count});
       for (size_t place = 0; place < count; ++place) {
-        if (skip == Skip::kNear) climber_.FetchMeanwhile(CodesAfter(bands[place]));
+        if (skip == Skip::kNear) ahead_.Expect(CodesFrom(bands[place]));
         MeetBand(bands[place], place, skip, take);
       }
       count = 0;
@@ -205,12 +205,12 @@ class GroupScanner {
     if (count > 0) flush();
   }
 
-  std::span<const uint8_t> CodesAfter(const Band& band) const {
+  // Up to the end of the next cell.
+  std::span<const uint8_t> CodesFrom(const Band& band) const {
     const PackedBase& packed = shard_.packed;
-    if (band.cell_number + 1 == packed.cells.size()) return {};
-    const PackedCell& next = packed.cells[band.cell_number + 1];
-    if (!next.filtered) return {};
-    return packed.codes.Span(next.first_code, size_t{next.berths} * packed.groups * kGroupBytes);
+    const size_t after = band.cell_number + 2;
+    return {band.panels, packed.codes.data() + (after < packed.cells.size() ? packed.cells[after].first_code
+                                                                            : packed.codes.size())};
   }
 
   // `place` is that of a band among those that the queries are projected for.
@@ -231,7 +231,7 @@ class GroupScanner {
     }
     Project<Form>(
         {groups_.panels_of(group), RoundUp(group.size, kPanelRows), stride / kGroupBytes, group.scale},
-        stride, {onto, bands.size()});
+        stride, {onto, bands.size()}, ahead_);
   }
 
   template <typename Take>
@@ -260,7 +260,7 @@ class GroupScanner {
       }
       if (count == 0) return;
       Project<Form>({band.panels, band.size, groups_.rungs.back() / kGroupBytes, band.scale}, groups_.stride,
-                    {onto, count});
+                    {onto, count}, ahead_);
       for (size_t i = 0; i < count; ++i) {
         if (steps_.Build(meetings[i], band)) take(*entries[i], band);
       }
@@ -273,7 +273,8 @@ class GroupScanner {
   TopKState& top_k_;
   const std::span<const uint32_t> home_of_query_;
   Collector collector_;
-  UnpackedBand band_;
+  ReadAhead ahead_;
+  OpenBand band_;
   Steps steps_;
   Climber<Form> climber_;
 

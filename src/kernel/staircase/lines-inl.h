@@ -92,14 +92,17 @@ struct Projection {
 // One panel, whose first code has the number `first`.
 template <size_t kLines, typename Form>
 HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, size_t stride,
-                               const Projection* onto) {
+                               const Projection* onto, ReadAhead& ahead) {
   constexpr size_t kVectors = kLines == 1 ? 4 : kTileVectors;
   using Tile = RegisterTile<kLines, kVectors, Form>;
   const Floats d;
   const int8_t* lines[kLines];
   for (size_t i = 0; i < kLines; ++i) lines[i] = onto[i].line->code.values;
   for (size_t row = 0; row < panel.width; row += kVectors * kLanes) {
-    const Tile tile(lines, stride, {panel.codes + row * kGroupBytes, panel.width, panel.groups});
+    ReadAhead in_registers = ahead;
+    const Tile tile(lines, stride, {panel.codes + row * kGroupBytes, panel.width, panel.groups},
+                    [&] { in_registers.Fetch(DivideUp(kLanes, 8)); });
+    ahead = in_registers;
     Tile::ForEach([&](size_t i, size_t v) {
       const QueryCode& code = onto[i].line->code;
       const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), code.offset)));
@@ -111,7 +114,8 @@ HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, 
 
 // Each panel meets all the lines while it is in the first-level cache.
 template <typename Form>
-HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
+HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto,
+                          ReadAhead& ahead) {
   static constexpr std::array kOnto{ProjectPanel<1, Form>, ProjectPanel<2, Form>, ProjectPanel<3, Form>,
                                     ProjectPanel<4, Form>, ProjectPanel<5, Form>, ProjectPanel<6, Form>};
   const size_t each = DivideUp(onto.size(), DivideUp(onto.size(), kOnto.size()));
@@ -119,7 +123,7 @@ HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<c
     const TileRows panel{codes.panels + first * codes.groups * kGroupBytes,
                          std::min<size_t>(kPanelRows, codes.count - first), codes.groups};
     for (size_t line = 0; line < onto.size(); line += each)
-      kOnto[std::min(each, onto.size() - line) - 1](panel, first, codes.scale, stride, &onto[line]);
+      kOnto[std::min(each, onto.size() - line) - 1](panel, first, codes.scale, stride, &onto[line], ahead);
   }
 }
 

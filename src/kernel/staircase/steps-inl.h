@@ -61,7 +61,7 @@ class Steps {
     query_count = Sort(meeting.needs, group.size, scale, query_ends, queries, [&](auto needs, auto) HWY_ATTR {
       return hn::RebindMask(Ints(), hn::Le(needs, hn::Set(Floats(), top)));
     });
-    SetAsideNearest(scale, band.size);
+    SetAsideNearest(scale, least, band.size);
     row_count = 0;
     if (query_count > 0) {
       const auto end_step = hn::Set(Ints(), (queries[query_count - 1] >> kBerthBits) + 1);
@@ -113,7 +113,7 @@ class Steps {
 
   // A few queries often need far more rows than the rest. Meeting all rows costs them less than sorting and
   // gathering those.
-  HWY_INLINE void SetAsideNearest(Scale scale, size_t size) {
+  HWY_INLINE void SetAsideNearest(Scale scale, float least, size_t size) {
     constexpr int32_t kSortingCost = 6;  // Of a row, against multiplying it by a tile's queries.
     const Ints di;
     int32_t steps[kMostNearestTiles + 1];
@@ -125,7 +125,10 @@ class Steps {
     }
     int32_t sampled = 0;
     for (size_t row = 0; row < size; row += 8 * kLanes, sampled += kLanes) {
-      const auto row_steps = scale.StepsOf(hn::Load(Floats(), row_terms + row));
+      const auto values = hn::Load(Floats(), row_terms + row);
+      // The last step would also have the rows that no query needs.
+      const auto row_steps = hn::IfThenElse(hn::RebindMask(di, hn::Ge(values, hn::Set(Floats(), least))),
+                                            scale.StepsOf(values), hn::Set(di, kSteps));
 #pragma unroll
       for (size_t tile = 0; tile <= kMostNearestTiles; ++tile) {
         reaches[tile] =

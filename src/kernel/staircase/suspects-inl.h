@@ -31,7 +31,7 @@ struct SuspectRows {
 template <typename Form>
 class Suspects {
  public:
-  Suspects(const QueryGroups& groups, const Steps& steps, const UnpackedBand& band, TopKState& top_k,
+  Suspects(const QueryGroups& groups, const Steps& steps, OpenBand& band, TopKState& top_k,
            Collector& collector)
       : space_(top_k.shard().space),
         groups_(groups),
@@ -46,6 +46,7 @@ class Suspects {
   // Empties the list. `floors` are by berth of the group, and are raised. False if none can have been.
   HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
     ListPairs();
+    for (size_t i = 0; !band_.is_unpacked() && i < count; ++i) band_.Unpack(pairs_[i] & kBerthMask);
     size_t passed = MultiplyCodes(group, floors);
     const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
     if (top_k_.gate().closes_berths())
@@ -196,7 +197,7 @@ class Suspects {
   const Space& space_;
   const QueryGroups& groups_;
   const Steps& steps_;
-  const UnpackedBand& band_;
+  OpenBand& band_;
   TopKState& top_k_;
   Collector& collector_;
   const size_t stride_;
