@@ -1,7 +1,8 @@
 // Times true tiles of an exact join that is too large for this machine, and projects its scoring time.
 //
 // Both tables are generated in full and sorted into lists as a job sorts them, but only a few stripes and
-// blocks are kept. Each block gets its floors from the rows around it, and then meets each kept stripe.
+// blocks are kept. Each block gets its floors from the rows around it, and then meets the kept stripes
+// as a parcel meets those of one holder.
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -17,6 +18,8 @@
 #include "exchange/deal.h"
 #include "ivf/lists.h"
 #include "ivf/sizing.h"
+#include "kernel/prepare/common_spaces.h"
+#include "kernel/scan/query_memo.h"
 #include "kernel/seconds.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
@@ -133,21 +136,28 @@ class ShareRun {
     });
     at_home = std::reduce(seconds.begin(), seconds.end()) / count;
 
+    kernel::CommonSpaces spaces;
     std::vector<std::optional<Shard>> shards(stripes_.size());
     std::vector<double> building(stripes_.size());
     OnWorkers(shards.size(), [&](size_t stripe, Pool& pool) {
-      building[stripe] = CoreSeconds(pool, [&] { shards[stripe].emplace(InputOf(stripes_[stripe]), pool); });
+      ShardInput input = InputOf(stripes_[stripe]);
+      input.common_spaces = &spaces;
+      building[stripe] = CoreSeconds(pool, [&] { shards[stripe].emplace(input, pool); });
     });
     std::cout << std::format("building a stripe: {:.2f} core-seconds\n",
                              std::reduce(building.begin(), building.end()) / building.size());
     for (int repeat = 0; repeat < options_.repeats; ++repeat) {
       std::vector<double> tiles(blocks_.size() * shards.size());
       std::atomic<uint64_t> hits = 0;
-      OnWorkers(tiles.size(), [&](size_t tile, Pool& pool) {
-        const Search search = search_of(tile / shards.size());
-        tiles[tile] =
-            CoreSeconds(pool, [&] { hits += shards[tile % shards.size()]->Find(search, pool).rows.size(); }) /
-            (count / blocks_.size());
+      OnWorkers(blocks_.size(), [&](size_t block, Pool& pool) {
+        kernel::QueryMemo memo;
+        Search search = search_of(block);
+        search.memo = &memo;
+        for (size_t stripe = 0; stripe < shards.size(); ++stripe) {
+          tiles[block * shards.size() + stripe] =
+              CoreSeconds(pool, [&] { hits += shards[stripe]->Find(search, pool).rows.size(); }) /
+              (count / blocks_.size());
+        }
       });
       Report(at_home, std::move(tiles), hits);
     }
@@ -310,6 +320,8 @@ int main(int argc, char** argv) {
   app.add_option("--query-rows", options.tables.query_rows)->transform(Count());
   app.add_option("--base-rows", options.tables.base_rows)->transform(Count());
   app.add_option("--dims", options.tables.dims)->check(CLI::PositiveNumber);
+  app.add_option("--clusters", options.tables.clusters, "Fewer give a small job the density of a large one")
+      ->check(CLI::Range(6, 65536));
   app.add_flag("--noise", options.noise, "Gaussian noise, in place of the rows of `nearjoin generate`");
   app.add_option("--workers", options.workers)->check(CLI::PositiveNumber);
   app.add_option("--worker-threads", options.worker_threads)->check(CLI::PositiveNumber);
