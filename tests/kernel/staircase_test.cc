@@ -160,24 +160,6 @@ TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
   EXPECT_GT(adopted, 20);
 }
 
-// Each shard is mostly one cluster, so each would put the origin at its own centre.
-TEST(Staircase, ShardsOfDifferentClustersShareASpaceUnlessOneIsTight) {
-  Pool pool;
-  kernel::CommonSpaces spaces;
-  std::vector<std::shared_ptr<const kernel::Space>> chosen;
-  for (const double spread : {0.7, 0.7, 0.05}) {
-    const Table base = Cluster(20000, 64, spread, chosen.size(), 1);
-    const Table few_others = Cluster(3000, 64, 0.7, 7, 1);
-    ShardInput input = InputFor(base, Metric::kCosine);
-    if (chosen.size() == 2) input.pieces.push_back(few_others.matrix());
-    input.common_spaces = &spaces;
-    chosen.push_back(kernel::PreparedShard(input, pool).common_space);
-    ASSERT_NE(chosen.back(), nullptr);
-  }
-  EXPECT_EQ(chosen[1], chosen[0]);
-  EXPECT_NE(chosen[2], chosen[0]);
-}
-
 // The best rows of far queries are the few at the near edge of a cell. They are picked from its panels, and
 // only their columns are unpacked.
 TEST(Staircase, FarQueriesNeedFewRows) {

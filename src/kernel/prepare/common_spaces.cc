@@ -15,17 +15,14 @@ constexpr size_t kSampledPairs = 128;
 constexpr size_t kMostTried = 4;
 
 struct Fit {
-  // Another scale or origin could cost the points their digits. But a shard of one cluster has its origin
-  // inside it, and can spare a few unless the cluster is tight.
+  // Another scale or origin could cost the points their digits.
   bool IsNearly(const Fit& own) const {
-    const double most_squares = (32 * tight_pairs <= kSampledPairs ? 16 : 4) * own.squares;
-    return head_share >= 0.95 * own.head_share && squares < most_squares && 4 * squares > own.squares;
+    return head_share >= 0.95 * own.head_share && squares < 4 * own.squares && 4 * squares > own.squares;
   }
 
-  // All are sums over the sample.
+  // Both are sums over the sample.
   double head_share = 0;  // Of the differences within a cell, which are what a staircase multiplies.
   double squares = 0;
-  size_t tight_pairs = 0;  // Those far nearer to each other than to the origin.
 };
 
 // Two from each of some cells.
@@ -47,14 +44,11 @@ Fit FitOf(const Space& space, const Vectors& base, std::span<const uint32_t> pai
   for (const float* point = points.data(); point < points.data() + points.size(); point += 2 * stride) {
     double head = 0;
     double all = 0;
-    double squares = 0;
     for (size_t dim = 0; dim < stride; ++dim) {
-      squares += std::pow(point[dim], 2);
+      fit.squares += std::pow(point[dim], 2);
       all += std::pow(point[dim] - point[stride + dim], 2);
       if (dim < stride / 4) head = all;
     }
-    fit.squares += squares;
-    fit.tight_pairs += 64 * all < squares ? 1 : 0;
     if (all > 0) fit.head_share += head / all;
   }
   return fit;
