@@ -65,7 +65,7 @@ class Harness:
         return not self.only or any(fnmatch(name, pattern) for pattern in self.only)
 
     def named_sets(self) -> list[DataSet]:
-        recipes = catalogue.NAMED | (catalogue.LARGE if self.only else {})
+        recipes = catalogue.NAMED | (catalogue.LARGE | catalogue.made_by(self.binary) if self.only else {})
         wanted = filter(self.wants, recipes)
         return [catalogue.ensure(self.data_folder / name, recipes[name]) for name in wanted]
 

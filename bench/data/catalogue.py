@@ -67,6 +67,14 @@ LARGE: dict[str, Recipe] = {
 }
 
 
+def made_by(binary: Path) -> dict[str, Recipe]:
+    """More large sets, which the program generates."""
+    return {
+        "textlike256": partial(synthetic.text_like, binary, 1_000_000, 3_000_000, 256),
+        "textlike384": partial(synthetic.text_like, binary, 350_000, 2_300_000, 384),
+    }
+
+
 def ensure(folder: Path, recipe: Recipe) -> DataSet:
     """Returns the set in `folder`, made from `recipe` if it is not there yet."""
     if not folder.exists():

@@ -1,11 +1,14 @@
 """Generated vectors: the reference workload, noise, and shapes that are hard for a quantised filter."""
 
+import subprocess
+import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
-from bench.tables import Floats, core_count, to_unit_length
+from bench.tables import Floats, core_count, read_vectors, to_unit_length
 
 Shape = Callable[[int, int, int], tuple[Floats, Floats]]
 """From (queries, base rows, dims) to (query vectors, base vectors)."""
@@ -64,6 +67,14 @@ def tallyway(queries: int, base: int, dims: int, clusters: int = CLUSTERS) -> tu
         _clustered(QUERY_STREAM, queries, dims, HOT_QUERY_SHARE, count=clusters),
         _repeat_rows(_clustered(BASE_STREAM, base, dims, HOT_BASE_SHARE, count=clusters), 0.01),
     )
+
+
+def text_like(binary: Path, queries: int, base: int, dims: int) -> tuple[Floats, Floats]:
+    """The reference workload's skew, in vectors that are as hard to search as `phrases`."""
+    sizes = [f"--query-rows={queries}", f"--base-rows={base}", f"--dims={dims}"]
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run([binary, "generate", "--text-like", *sizes, "--out", folder], check=True)
+        return read_vectors(Path(folder, "queries")).values, read_vectors(Path(folder, "base")).values
 
 
 def isotropic(queries: int, base: int, dims: int) -> tuple[Floats, Floats]:

@@ -48,6 +48,7 @@ void AddGenerateOptions(CLI::App& command, GenerateOptions& data) {
       ->transform(Count())
       ->check(AtLeastOne());
   AddShareOptions(command, data.share);
+  command.add_flag("--text-like", data.text_like, "Make the vectors as hard to search as text embeddings");
   command.add_flag("--no-skew{false}", data.skew, "Make all clusters equally likely, and none tight");
   command.add_flag("--sorted", data.sorted, "Write each table in order of cluster");
 }

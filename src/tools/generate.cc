@@ -24,6 +24,7 @@
 #include "table/file/file_bytes.h"
 #include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
+#include "tools/generate_network.h"
 
 namespace nearjoin {
 namespace {
@@ -50,6 +51,23 @@ TableRecipe QueryRecipe(const GenerateOptions& options) {
   return {"queries", options.query_rows, 0.20, false};
 }
 
+struct Mixture {
+  uint32_t dims;
+  uint64_t clusters;
+  float topic_spread;
+  float centre_spread;  // Around a topic.
+  double hot_spread;    // An ordinary cluster has about 1.
+  float row_range;      // A row's spread differs from its cluster's by up to this share. Inner rows are hubs.
+  double halving_dims;  // The variance falls to a half in so many.
+};
+
+// That of text is fitted to real embeddings, with bench/likeness.py. Lists would soon match fewer clusters,
+// and large tables would then be too easy.
+Mixture MixtureOf(const GenerateOptions& options) {
+  return options.text_like ? Mixture{56, 16 * options.clusters, 0.5, 0.95, 0.07, 0.5, 7}
+                           : Mixture{options.dims, options.clusters, 1, 0.7, 0.1, 0, 4};
+}
+
 // SplitMix64, since the standard library's distributions differ between implementations.
 class Random {
  public:
@@ -74,16 +92,20 @@ class Random {
 // What both tables share. Each row is a function of its table and position alone.
 class World {
  public:
-  explicit World(const GenerateOptions& options) : options_(options), dims_(options.dims) {
+  explicit World(const GenerateOptions& options)
+      : options_(options), mixture_(MixtureOf(options)), dims_(mixture_.dims) {
     Random random(Hash("world", options.seed));
     std::vector<float> topics(kTopics * dims_);
-    std::ranges::generate(topics, [&] { return random.Normal(); });
-    for (uint32_t cluster = 0; cluster < options.clusters; ++cluster) {
+    std::ranges::generate(topics, [&] { return mixture_.topic_spread * random.Normal(); });
+    for (uint32_t cluster = 0; cluster < mixture_.clusters; ++cluster) {
       const float* topic = &topics[random.Bits() % kTopics * dims_];
-      for (uint32_t dim = 0; dim < dims_; ++dim) centres_.push_back(topic[dim] + 0.7F * random.Normal());
-      spreads_.push_back(options.skew && cluster < kHotClusters ? 0.1 : 0.7 + 0.6 * random.Uniform());
+      for (uint32_t dim = 0; dim < dims_; ++dim)
+        centres_.push_back(topic[dim] + mixture_.centre_spread * random.Normal());
+      spreads_.push_back(options.skew && cluster < kHotClusters ? mixture_.hot_spread
+                                                                : 0.7 + 0.6 * random.Uniform());
     }
-    for (uint32_t dim = 0; dim < dims_; ++dim) spectrum_.push_back(1 / std::sqrt(1 + dim / 4.0));
+    for (uint32_t dim = 0; dim < dims_; ++dim)
+      spectrum_.push_back(1 / std::sqrt(1 + dim / mixture_.halving_dims));
     while (noise_.size() <= UINT16_MAX) {
       noise_.push_back(random.Normal());
       noise_.push_back(-noise_.back());
@@ -93,7 +115,7 @@ class World {
 
   // The share of a table's rows that lie in each cluster or one before it.
   std::vector<double> CumulativeShares(const TableRecipe& table) const {
-    std::vector<double> shares(options_.clusters, 1.0 / options_.clusters);
+    std::vector<double> shares(mixture_.clusters, 1.0 / mixture_.clusters);
     if (options_.skew) {
       const auto ordinary = std::span(shares).subspan(kHotClusters);
       for (size_t i = 0; i < ordinary.size(); ++i) ordinary[i] = std::pow(i + 1, -0.6);
@@ -117,10 +139,12 @@ class World {
         Random random(Hash(position, seed));
         const double place = options_.sorted ? static_cast<double>(position) / table.rows : random.Uniform();
         const size_t cluster = std::ranges::upper_bound(shares, place) - shares.begin();
+        float spread = spreads_[cluster];
+        if (mixture_.row_range > 0) spread *= 1 + mixture_.row_range * (2 * random.Uniform() - 1);
         uint64_t bits = 0;
         for (uint32_t dim = 0; dim < dims_; ++dim) {
           bits = dim % 4 == 0 ? random.Bits() : bits >> 16;
-          const float offset = spreads_[cluster] * noise_[bits & UINT16_MAX];
+          const float offset = spread * noise_[bits & UINT16_MAX];
           columns[dim][row] = (centres_[cluster * dims_ + dim] + offset) * spectrum_[dim];
         }
       }
@@ -181,6 +205,7 @@ class World {
   }
 
   GenerateOptions options_;
+  Mixture mixture_;
   uint32_t dims_;
   std::vector<float> centres_;
   std::vector<float> spreads_;
@@ -191,8 +216,18 @@ class World {
 
 RowMaker MakerOf(const GenerateOptions& options, const TableRecipe& table) {
   const World world(options);
-  return [world, table, shares = world.CumulativeShares(table)](uint64_t first, uint64_t count, float* out) {
+  RowMaker mix = [world, table, shares = world.CumulativeShares(table)](uint64_t first, uint64_t count,
+                                                                        float* out) {
     world.MakeRows(table, shares, first, count, out);
+  };
+  if (!options.text_like) return mix;
+  Random random(Hash("network", options.seed));
+  const uint32_t dims = MixtureOf(options).dims;
+  return [mix, dims, network = RandomNetwork(dims, options.dims, [&] { return random.Normal(); })](
+             uint64_t first, uint64_t count, float* out) {
+    std::vector<float> latent(count * dims);
+    mix(first, count, latent.data());
+    network.Apply({latent.data(), count, dims, false}, out);
   };
 }
 

@@ -3,6 +3,9 @@
 // Overlapping clusters with Zipf sizes lie around 64 topics, with a decaying, rotated spectrum as
 // learned embeddings have. Five tight clusters hold 8% of the base and draw 20% of the queries. One base row
 // in a hundred repeats another exactly, and ids are in no useful order.
+//
+// Text-like rows are such a mixture in a few dims, of 16 times the clusters and with more overlap, which a
+// random network then bends.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +28,7 @@ struct GenerateOptions {
 
   Share share;  // Of the files.
 
+  bool text_like = false;
   bool skew = true;                  // False: all clusters are equally likely, and none is tight.
   bool sorted = false;               // Each table is in order of cluster.
   uint64_t rows_per_file = 250'000;  // Fewer where they would pass 64 MiB.

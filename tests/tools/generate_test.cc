@@ -1,8 +1,11 @@
 #include "tools/generate.h"
 
+#include <hwy/targets.h>
+
 #include <numeric>
 #include <set>
 
+#include "base/hash.h"
 #include "support/tables.h"
 
 namespace nearjoin {
@@ -27,11 +30,30 @@ class Generator : public TableTest {
     return std::count_if(vectors.begin(), vectors.begin() + 500, is_tight) / 500.0;
   }
 
+  static uint64_t HashOf(const std::vector<float>& values) {
+    return Hash({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)});
+  }
+
+  // Made in pieces of so many rows.
+  std::vector<float> BaseValues(uint64_t piece) const {
+    const RowMaker make = BaseMaker(options);
+    std::vector<float> values(options.base_rows * options.dims);
+    for (uint64_t first = 0; first < options.base_rows; first += piece)
+      make(first, std::min(piece, options.base_rows - first), &values[first * options.dims]);
+    return values;
+  }
+
   GenerateOptions options{
       .folder = "/a", .base_rows = 5000, .query_rows = 3000, .dims = 33, .rows_per_file = 700};
 };
 
-TEST_F(Generator, HasTheReferenceShape) {
+class EitherShape : public Generator, public testing::WithParamInterface<bool> {
+ protected:
+  EitherShape() { options.text_like = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(TextLike, EitherShape, testing::Bool());
+
+TEST_P(EitherShape, HasTheReferenceShape) {
   Generate(store, options, pool);
   const Rows rows = Table("/a/base");
   const Vectors base = VectorsOf(rows);
@@ -43,6 +65,44 @@ TEST_F(Generator, HasTheReferenceShape) {
   EXPECT_FALSE(std::is_sorted(ids, ids + 5000));
   EXPECT_NEAR(TightShare(base), 0.08, 0.04);
   EXPECT_NEAR(TightShare(VectorsOf(Table("/a/queries"))), 0.20, 0.06);
+}
+
+TEST_P(EitherShape, HasTheSameBitsInEveryReleaseAndOnEveryTargetInAnyPieces) {
+  for (uint64_t piece = 5000; const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_EQ(HashOf(BaseValues(piece)), GetParam() ? 16842446781870447394U : 9645151550487249538U)
+        << hwy::TargetName(target);
+    piece = piece / 7 + 1;
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST_P(EitherShape, HasUnitRowsOfFewAndManyDims) {
+  options.base_rows = 40;
+  for (const uint32_t dims : {1U, 2U, 513U, uint32_t{kMaxDims}}) {
+    options.dims = dims;
+    const std::vector<float> values = BaseValues(33);
+    for (auto row = values.begin(); row != values.end(); row += dims)
+      ASSERT_NEAR(std::inner_product(row, row + dims, row, 0.0), 1, 1e-4) << dims;
+  }
+}
+
+// Among 5,000 of the benchmarks' phrases, a row's nearest scores 0.49 on average, and any other 0.06.
+TEST_F(Generator, TextLikeRowsHaveFarNeighboursAndNoClearClusters) {
+  options.text_like = true;
+  options.dims = 384;
+  Generate(store, options, pool);
+  const Vectors base = VectorsOf(Table("/a/base"));
+  std::vector<double> nearest;
+  double any = 0;
+  for (const auto& query : VectorsOf(Table("/a/queries")) | std::views::take(200)) {
+    double best = -1;
+    for (const auto& row : base) best = std::max(best, Dot(query, row));
+    if (best < 0.95) nearest.push_back(best);
+    any += Dot(query, base[nearest.size()]) / 200;
+  }
+  EXPECT_NEAR(std::reduce(nearest.begin(), nearest.end()) / nearest.size(), 0.49, 0.05);
+  EXPECT_NEAR(any, 0.06, 0.03);
 }
 
 TEST_F(Generator, OtherShapes) {
@@ -69,7 +129,7 @@ TEST_F(Generator, FewerClustersAreDenser) {
   EXPECT_THAT(Refusal([&] { near_pairs(5); }, ErrorKind::kUsage), testing::HasSubstr("from 6"));
 }
 
-TEST_F(Generator, PartsAndFileSizesLeaveTheRowsAsTheyAre) {
+TEST_P(EitherShape, PartsAndFileSizesLeaveTheRowsAsTheyAre) {
   Generate(store, options, pool);
   options.folder = "/b";
   options.rows_per_file = 999;
