@@ -152,7 +152,7 @@ bool Seeks(const Plan& plan, const Lists& lists) {
 }
 
 uint64_t RoughQueries(const Plan& plan) {
-  return uint64_t{1} << std::bit_width(RowsToRead(plan.queries())) / 2 * 2;
+  return uint64_t{1} << std::bit_width(ExpectedMatches(plan.queries())) / 2 * 2;
 }
 
 }  // namespace nearjoin

@@ -45,6 +45,10 @@ TEST(Seeks, WhereManyQueriesWouldGoFarForMisplacedRows) {
   EXPECT_FALSE(seeks(100'000'000, 25, 0.05));
   EXPECT_FALSE(seeks(100'000, 280, 0.3));
   EXPECT_TRUE(seeks(100'000'000, 280, 0.3));
+  // Jobs share stripes by the queries that their filters pass, so only those may count.
+  plan.mutable_queries()->set_expected_matches(100'000);
+  EXPECT_FALSE(Seeks(plan, lists));
+  plan.mutable_queries()->clear_expected_matches();
   // An index's rows have descended the tree, so a query's own list is found that way.
   plan.mutable_approx()->mutable_index();
   EXPECT_FALSE(Seeks(plan, lists));
