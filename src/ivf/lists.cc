@@ -49,37 +49,23 @@ double CountWithin(const Ranking& ranking, double excess) {
                                [&](uint32_t list) { return ranking.ExcessOf(list) <= excess; });
 }
 
-// What some unseen rows find if they weigh every list.
-struct Survey {
-  double MisplacedShare(std::span<const uint32_t> list_of_row) const {
-    const auto is_misplaced = [&](const auto& each) { return list_of_row[each.first] != each.second; };
-    return static_cast<double>(std::ranges::count_if(nearest, is_misplaced)) /
-           std::max<size_t>(nearest.size(), 1);
-  }
-
-  // Queries like these rows probe about so many lists for a recall of 0.95: from 0.4 to 1.5 times as many, on
-  // five sets whose probes ranged from 5 to 130.
-  double rivals = 0;
-  std::vector<std::pair<uint32_t, uint32_t>> nearest;  // A row, and its list.
-};
-
-Survey SurveyLists(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> unseen) {
-  if (unseen.empty() || sample.dims < kFewestSievedDims) return {};
+// Queries like these rows probe about so many lists for a recall of 0.95: from 0.4 to 1.5 times as many, on
+// five sets whose probes ranged from 5 to 130.
+double MeanRivals(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> unseen) {
+  if (unseen.empty() || sample.dims < kFewestSievedDims) return 0;
   const kmeans::PickedRows rows{sample, unseen.first(std::min(unseen.size(), kRowsForRivals)),
                                 tree.stored().normalize()};
   const kmeans::Codebook all({tree.centroids(), CountUpTo(tree.leaves())});
-  Survey survey;
+  double rivals = 0;
   RankLists(all.panel, rows, all.frame,
-            [&](size_t index, const kmeans::Points& points, size_t point, Ranking& ranking) {
-              survey.nearest.emplace_back(rows.rows[index], ranking[0]);
-              survey.rivals += CountWithin(
-                  ranking, kRivalExcess * all.panel.DistanceOf(ranking.least_cost(), points, point));
+            [&](size_t /*row*/, const kmeans::Points& points, size_t point, Ranking& ranking) {
+              rivals += CountWithin(ranking,
+                                    kRivalExcess * all.panel.DistanceOf(ranking.least_cost(), points, point));
             });
-  survey.rivals /= static_cast<double>(rows.size());
-  return survey;
+  return rivals / static_cast<double>(rows.size());
 }
 
-// All but what a survey tells.
+// All but the rivals.
 Tally TallyAssigned(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> list_of_row,
                     std::span<const uint32_t> order, size_t first_unseen, Pool& pool) {
   const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
@@ -125,9 +111,7 @@ Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const 
   std::vector<uint32_t> list_of_row(sample.rows);
   tree.Assign(sample, list_of_row, pool);
   Tally tally = TallyAssigned(tree, sample, list_of_row, order, first_unseen, pool);
-  const Survey survey = SurveyLists(tree, sample, order.subspan(first_unseen));
-  tally.set_rivals(survey.rivals);
-  tally.set_misplaced(survey.MisplacedShare(list_of_row));
+  tally.set_rivals(MeanRivals(tree, sample, order.subspan(first_unseen)));
   return tally;
 }
 
@@ -143,15 +127,12 @@ Fit Describe(std::span<const Tally> tallies, Lists& lists) {
   std::vector<double> spreads(count);
   Fit fit;
   lists.clear_rivals();
-  lists.clear_misplaced();
   for (const Tally& tally : tallies) {
-    const double share = tally.unseen_rows() / std::max(unseen_rows, 1.0);
-    lists.set_rivals(lists.rivals() + tally.rivals() * share);
-    lists.set_misplaced(lists.misplaced() + tally.misplaced() * share);
+    lists.set_rivals(lists.rivals() + tally.rivals() * (tally.unseen_rows() / std::max(unseen_rows, 1.0)));
     for (int i = 0; i < tally.lists_size(); ++i)
       spreads[tally.lists(i)] +=
           tally.spreads(i) * (static_cast<double>(tally.rows(i)) / sizes[tally.lists(i)]);
-    fit.set_distance(fit.distance() + tally.distance() * share);
+    fit.set_distance(fit.distance() + tally.distance() * (tally.unseen_rows() / std::max(unseen_rows, 1.0)));
   }
   lists.mutable_sampled_rows()->Assign(sizes.begin(), sizes.end());
   lists.mutable_spreads()->Assign(spreads.begin(), spreads.end());
@@ -191,13 +172,13 @@ Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   const kmeans::PickedRows rows{sample, order.first(seen), metric == Metric::kCosine};
   auto tree = CentroidTree::Train(rows, count, seed, pool);
-  Survey survey{.rivals = static_cast<double>(tree.leaves())};
-  const auto will_spill = [&] { return spills && spills(tree.leaves(), survey.rivals); };
-  if (will_spill()) survey = SurveyLists(tree, sample, order.subspan(seen));
+  double rivals = tree.leaves();
+  const auto will_spill = [&] { return spills && spills(tree.leaves(), rivals); };
+  if (will_spill()) rivals = MeanRivals(tree, sample, order.subspan(seen));
   // Rows that spill never descend the tree.
   if (!will_spill()) {
     tree.Refine(rows, choices, pool);
-    survey = SurveyLists(tree, sample, order.subspan(seen));
+    rivals = MeanRivals(tree, sample, order.subspan(seen));
   }
   const bool is_spilled = will_spill();
   if (is_spilled) tree.Loosen(rows, pool);
@@ -212,8 +193,7 @@ Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t
   }
   *lists.mutable_trained_fit() =
       Describe(std::array{TallyAssigned(tree, sample, list_of_row, order, seen, pool)}, lists);
-  lists.set_rivals(survey.rivals);
-  lists.set_misplaced(is_spilled ? 0 : survey.MisplacedShare(list_of_row));
+  lists.set_rivals(rivals);
   return lists;
 }
 
@@ -224,7 +204,7 @@ double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& poo
   const size_t seen = rows.rows - rows.rows / kRowsPerUnseenRow;
   const auto few = CentroidTree::Train({rows, std::span(order).first(seen), metric == Metric::kCosine},
                                        std::min(lists, kFewLists), /*seed=*/0, pool);
-  const double rivals = SurveyLists(few, rows, std::span(order).subspan(seen)).rivals;
+  const double rivals = MeanRivals(few, rows, std::span(order).subspan(seen));
   // Among text embeddings, probes grow as the cube root of the lists. Rounding hides the root's last bits.
   return std::round(rivals * std::cbrt(static_cast<double>(lists) / few.leaves()));
 }

@@ -5,7 +5,6 @@
 
 #include "base/arithmetic.h"
 #include "base/choices.h"
-#include "kmeans/shortlister.h"
 
 namespace nearjoin::ivf {
 namespace {
@@ -70,13 +69,6 @@ bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double r
   return SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          PaysInMethod("spilling",
                       base_rows <= most_rows_per_query * queries && saved > kWeighList * lists + kSecondCopy);
-}
-
-bool SeekingPays(uint64_t queries, uint32_t lists, double rivals, double misplaced) {
-  // Costs for each base row, in pairs sieved. Each misplaced row makes queries go about its share further.
-  constexpr double kProduct = 3;
-  const double saved = misplaced * rivals / lists * static_cast<double>(queries);
-  return PaysInMethod("seeking", saved > kProduct * kmeans::Shortlister::ProductsAmong(lists));
 }
 
 double SpilledBreadthFor(double recall) { return 0.35 * std::max(1.0, RelativeProbesFor(recall)); }

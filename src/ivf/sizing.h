@@ -27,9 +27,6 @@ uint32_t ListsToSieve(uint64_t base_rows, double recall);
 // Whether the queries repay a second list for each row, which also needs a sieve.
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall);
 
-// Whether they repay it if each row seeks its nearest list. `misplaced` is as in Lists.
-bool SeekingPays(uint64_t queries, uint32_t lists, double rivals, double misplaced);
-
 // For Router::Surround. A spilled row is seldom far from a query in both of its lists.
 double SpilledBreadthFor(double recall);
 

@@ -212,16 +212,6 @@ std::vector<uint32_t> RoughFinalists(const Panel& fine, const Bytes& centres, Ro
   return blurred;
 }
 
-void AdmitGroup(Finalists& best, const int32_t* costs, size_t group) {
-  const Ints d;
-  for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
-    const auto some = hn::Load(d, costs + place);
-    const auto cheaper = hn::Lt(some, hn::Load(d, &best.costs[place]));
-    hn::BlendedStore(some, cheaper, d, &best.costs[place]);
-    hn::BlendedStore(hn::Set(d, group), cheaper, d, &best.groups[place]);
-  }
-}
-
 void FineFinalists(const Panel& fine, const Points& points, std::span<const uint32_t> some,
                    std::span<Finalists> finalists) {
   Points few(8, points.dims);
@@ -237,8 +227,13 @@ void FineFinalists(const Panel& fine, const Points& points, std::span<const uint
     for (const uint32_t point : some.subspan(first, count)) {
       Finalists best{};
       best.costs.fill(INT32_MAX);
-      for (size_t group = 0; group < fine.padded_size() / kGroup; ++group, next += kGroup)
-        AdmitGroup(best, next, group);
+      for (size_t group = 0; group < fine.padded_size() / kGroup; ++group) {
+        for (size_t place = 0; place < kGroup; place += hn::Lanes(Ints()), next += hn::Lanes(Ints())) {
+          const auto cheaper = hn::Lt(hn::Load(Ints(), next), hn::Load(Ints(), &best.costs[place]));
+          hn::BlendedStore(hn::Load(Ints(), next), cheaper, Ints(), &best.costs[place]);
+          hn::BlendedStore(hn::Set(Ints(), group), cheaper, Ints(), &best.groups[place]);
+        }
+      }
       finalists[point] = best;
     }
   }
@@ -253,12 +248,7 @@ namespace nearjoin::kmeans {
 HWY_EXPORT(RoundCentres);
 HWY_EXPORT(RoughCosts);
 HWY_EXPORT(RoughFinalists);
-HWY_EXPORT(AdmitGroup);
 HWY_EXPORT(FineFinalists);
-
-void Finalists::Admit(const int32_t* group_costs, size_t group) {
-  HWY_DYNAMIC_DISPATCH(AdmitGroup)(*this, group_costs, group);
-}
 
 std::array<Finalists::Entry, Panel::kGroup> Finalists::Sorted() const {
   std::array<int64_t, Panel::kGroup> keys;

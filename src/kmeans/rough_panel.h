@@ -23,8 +23,6 @@ struct alignas(64) Finalists {
   std::array<int32_t, Panel::kGroup> costs;
   std::array<int32_t, Panel::kGroup> groups;
 
-  // Takes in the costs of one more group.
-  void Admit(const int32_t* group_costs, size_t group);
   // Cheapest first. Padding comes last.
   std::array<Entry, Panel::kGroup> Sorted() const;
 };

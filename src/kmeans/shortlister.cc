@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/choices.h"
 #include "base/count_up.h"
 #include "kmeans/axes.h"
-#include "kmeans/zones.h"
 
 namespace nearjoin::kmeans {
 namespace {
@@ -20,10 +18,6 @@ constexpr double kLeastShareOnAxes = 0.7;
 // this share of its squared length.
 constexpr double kTightShare = 0.2;
 constexpr size_t kBatch = 64;
-constexpr size_t kFewestZonedCentres = 3000;
-// Of the rows that share each reading of a zone. They should stay in the cache meanwhile.
-constexpr size_t kZonedValues = 1 << 19;
-constexpr size_t kMostZonedRows = 4096;
 
 Panel WithoutBiases(Panel panel) {
   std::ranges::fill(panel.biases(), 0);
@@ -68,10 +62,6 @@ struct Shortlister::Shadows {
 Shortlister::Shortlister(const Matrix& centres, Pool& pool, const Shortlister* earlier)
     : codebook_({centres, CountUpTo(centres.rows)}), centres_(centres.rows, centres.dims) {
   Place({centres, CountUpTo(centres.rows)}, codebook_.frame, centres_);
-  if (!panel().HasStretches() && PaysInMethod("zones", centres.rows >= kFewestZonedCentres)) {
-    zones_ = std::make_unique<Zones>(centres, codebook_.frame, centres_, pool);
-    return;
-  }
   if (centres.dims < 2 * kAxes || centres.rows < 4 * kAxes ||
       centres.rows * centres.dims < kFewestShadowedValues || panel().HasStretches())
     return;
@@ -83,10 +73,6 @@ Shortlister::Shortlister(const Matrix& centres, Pool& pool, const Shortlister* e
 }
 
 Shortlister::~Shortlister() = default;
-
-double Shortlister::ProductsAmong(size_t centres) {
-  return centres >= kFewestZonedCentres ? Zones::ProductsAmong(centres) : static_cast<double>(centres) / 2;
-}
 
 void Shortlister::Describe(const Points& points, size_t point, Shortlist& shortlist) const {
   shortlist.least = panel().DistanceOf(shortlist.entries[0].cost, points, point);
@@ -116,63 +102,32 @@ std::vector<uint32_t> Shortlister::FindByShadows(const Points& points,
   return left;
 }
 
-std::vector<Shortlist> Shortlister::FindAmongAll(const PickedRows& rows) const {
-  Points points(kBatch, rows.matrix.dims);
-  std::vector<Shortlist> shortlists(rows.size());
-  std::vector<uint32_t> left = CountUpTo(shadows_ ? 0 : shortlists.size());
-  for (size_t first = 0; shadows_ && first < shortlists.size(); first += kBatch) {
-    const size_t count = std::min(kBatch, shortlists.size() - first);
-    Place(rows.Slice(first, count), codebook_.frame, points);
-    for (const uint32_t point : FindByShadows(points, {&shortlists[first], count}))
-      left.push_back(first + point);
-  }
-  for (size_t first = 0; first < left.size(); first += kBatch) {
-    std::vector<uint32_t> some(std::min(kBatch, left.size() - first));
-    for (size_t i = 0; i < some.size(); ++i) some[i] = rows.rows[left[first + i]];
-    Place({rows.matrix, some, rows.normalize}, codebook_.frame, points);
-    std::array<Finalists, kBatch> finalists;
-    rough_.FindFinalists(points, std::span(finalists).first(some.size()));
-    for (size_t point = 0; point < some.size(); ++point) {
-      Shortlist& shortlist = shortlists[left[first + point]];
-      std::copy_n(finalists[point].Sorted().begin(), Shortlist::kLength, shortlist.entries.begin());
-      Describe(points, point, shortlist);
-    }
-  }
-  return shortlists;
-}
-
-std::vector<Shortlist> Shortlister::FindByZones(const PickedRows& rows) const {
-  NoteShortcut("zones");
-  Points points(rows.size(), rows.matrix.dims);
-  Place(rows, codebook_.frame, points);
-  std::vector<Finalists> finalists(rows.size());
-  zones_->FindFinalists(points, finalists);
-  std::vector<Shortlist> shortlists(rows.size());
-  for (size_t point = 0; point < rows.size(); ++point) {
-    Shortlist& shortlist = shortlists[point];
-    std::copy_n(finalists[point].Sorted().begin(), Shortlist::kLength, shortlist.entries.begin());
-    for (Finalists::Entry& entry : shortlist.entries) entry.centre = zones_->CentreAt(entry.centre);
-    Describe(points, point, shortlist);
-  }
-  return shortlists;
-}
-
 void Shortlister::Show(const PickedRows& rows, Pool& pool,
                        const std::function<void(size_t, const Shortlist&)>& take) const {
-  const size_t grain =
-      zones_ ? std::clamp<size_t>(kZonedValues / rows.matrix.dims, kBatch, kMostZonedRows) : 16 * kBatch;
-  pool.ParallelRanges(rows.size(), grain, [&](size_t begin, size_t end) {
-    const PickedRows some = rows.Slice(begin, end - begin);
-    for (const Shortlist& shortlist : zones_ ? FindByZones(some) : FindAmongAll(some))
-      take(begin++, shortlist);
+  pool.ParallelRanges(rows.size(), 16 * kBatch, [&](size_t begin, size_t end) {
+    Points points(kBatch, rows.matrix.dims);
+    std::vector<Shortlist> shortlists(end - begin);
+    std::vector<uint32_t> left = CountUpTo(shadows_ ? 0 : shortlists.size());
+    for (size_t first = 0; shadows_ && first < shortlists.size(); first += kBatch) {
+      const size_t count = std::min(kBatch, shortlists.size() - first);
+      Place(rows.Slice(begin + first, count), codebook_.frame, points);
+      for (const uint32_t point : FindByShadows(points, {&shortlists[first], count}))
+        left.push_back(first + point);
+    }
+    for (size_t first = 0; first < left.size(); first += kBatch) {
+      std::vector<uint32_t> some(std::min(kBatch, left.size() - first));
+      for (size_t i = 0; i < some.size(); ++i) some[i] = rows.rows[begin + left[first + i]];
+      Place({rows.matrix, some, rows.normalize}, codebook_.frame, points);
+      std::array<Finalists, kBatch> finalists;
+      rough_.FindFinalists(points, std::span(finalists).first(some.size()));
+      for (size_t point = 0; point < some.size(); ++point) {
+        Shortlist& shortlist = shortlists[left[first + point]];
+        std::copy_n(finalists[point].Sorted().begin(), Shortlist::kLength, shortlist.entries.begin());
+        Describe(points, point, shortlist);
+      }
+    }
+    for (size_t i = 0; i < shortlists.size(); ++i) take(begin + i, shortlists[i]);
   });
-}
-
-std::vector<uint32_t> Shortlister::Nearest(const PickedRows& rows, Pool& pool) const {
-  std::vector<uint32_t> nearest(rows.size());
-  Show(rows, pool,
-       [&](size_t row, const Shortlist& shortlist) { nearest[row] = shortlist.entries[0].centre; });
-  return nearest;
 }
 
 }  // namespace nearjoin::kmeans

@@ -1,8 +1,7 @@
 // Finds each row's few nearest centres, or nearly so, and the same ones on every CPU.
 //
 // Where many long centres differ mostly along a few axes, a row meets only their *shadows* on those axes.
-// The nearest shadows are then measured in full. Among thousands of centres, it meets only those of its
-// nearest zones.
+// The nearest shadows are then measured in full.
 #pragma once
 
 #include <functional>
@@ -14,8 +13,6 @@
 #include "kmeans/rough_panel.h"
 
 namespace nearjoin::kmeans {
-
-class Zones;
 
 struct Shortlist {
   static constexpr size_t kLength = 12;
@@ -31,27 +28,17 @@ class Shortlister {
   Shortlister(const Matrix& centres, Pool& pool, const Shortlister* earlier = nullptr);
   ~Shortlister();
 
-  // About how many 16-bit products a row costs, unless the panel has stretches.
-  static double ProductsAmong(size_t centres);
-
   const Panel& panel() const { return codebook_.panel; }
   const Points& centres() const { return centres_; }
   bool has_shadows() const { return shadows_ != nullptr; }
-
-  bool has_zones() const { return zones_ != nullptr; }
 
   // Calls take(index, shortlist) for each of the rows.
   void Show(const PickedRows& rows, Pool& pool,
             const std::function<void(size_t, const Shortlist&)>& take) const;
 
-  // The first of each row's shortlist.
-  std::vector<uint32_t> Nearest(const PickedRows& rows, Pool& pool) const;
-
  private:
   struct Shadows;
 
-  std::vector<Shortlist> FindAmongAll(const PickedRows& rows) const;
-  std::vector<Shortlist> FindByZones(const PickedRows& rows) const;
   // Returns the points that shadows do not serve.
   std::vector<uint32_t> FindByShadows(const Points& points, std::span<Shortlist> shortlists) const;
   void Describe(const Points& points, size_t point, Shortlist& shortlist) const;
@@ -60,7 +47,6 @@ class Shortlister {
   RoughPanel rough_{codebook_.panel};
   Points centres_;
   std::unique_ptr<const Shadows> shadows_;
-  std::unique_ptr<const Zones> zones_;
 };
 
 }  // namespace nearjoin::kmeans

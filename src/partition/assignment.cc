@@ -1,11 +1,9 @@
 #include "partition/assignment.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
 
-#include "base/choices.h"
 #include "ivf/sizing.h"
 #include "partition/match_keys.h"
 #include "partition/small_batch.h"
@@ -57,10 +55,6 @@ std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Fi
   std::vector<uint32_t> lists(vectors.rows);
   if (vectors.is_double == is_double || !plan.has_approx()) {
     if (findings.spiller) return findings.spiller->Assign(vectors, pool).firsts;
-    NoteShortcut("seeking", findings.seeker != nullptr);
-    if (findings.seeker)
-      return findings.seeker->Nearest({vectors, CountUpTo(vectors.rows), findings.lists().tree().normalize()},
-                                      pool);
     findings.tree->Assign(vectors, lists, pool);
     return lists;
   }
@@ -117,12 +111,6 @@ bool MaySieve(const Plan& plan) {
 
 bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rivals=*/ListsOf(plan)); }
 
-// Shorter vectors have no count of their misplaced rows.
-bool MaySeek(const Plan& plan) {
-  return plan.has_approx() && !plan.approx().has_index() && Supports(Shortcut::kSieve, plan.spec()) &&
-         PaysInMethod("seeking", plan.base().dims() >= ivf::kFewestSievedDims);
-}
-
 bool HasTightThreshold(const Plan& plan, const Lists& lists) {
   constexpr double kShareOfSpread = 0.4;  // A cosine of about 0.87, among text embeddings.
   const Metric metric = MetricOf(plan.spec());
@@ -144,15 +132,6 @@ bool Sieves(const Plan& plan, const Lists& lists) {
 
 bool Spills(const Plan& plan, uint32_t lists, double rivals) {
   return MaySpill(plan) && SpillsWith(plan, lists, rivals);
-}
-
-bool Seeks(const Plan& plan, const Lists& lists) {
-  return MaySeek(plan) && !HasTightThreshold(plan, lists) &&
-         ivf::SeekingPays(RoughQueries(plan), lists.spreads_size(), lists.rivals(), lists.misplaced());
-}
-
-uint64_t RoughQueries(const Plan& plan) {
-  return uint64_t{1} << std::bit_width(ExpectedMatches(plan.queries())) / 2 * 2;
 }
 
 }  // namespace nearjoin

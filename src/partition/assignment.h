@@ -32,16 +32,11 @@ inline Twin TwinOfKey(uint64_t key) {
 // What the sizes and options allow, which is all that the planner knows.
 bool MaySieve(const Plan& plan);
 bool MaySpill(const Plan& plan);
-bool MaySeek(const Plan& plan);
 // Whether matches must lie much nearer than a list's rows do to its centroid. They are then often too rare to
 // measure a recall on, and the join runs exactly. Stripes that sieve could then prune nothing.
 bool HasTightThreshold(const Plan& plan, const Lists& lists);
 // Whether the job's stripes keep signs, and its tiles are sieved.
 bool Sieves(const Plan& plan, const Lists& lists);
 bool Spills(const Plan& plan, uint32_t lists, double rivals);
-// Whether rows that do not spill seek their nearest lists, in place of descending the tree.
-bool Seeks(const Plan& plan, const Lists& lists);
-// The queries to within a factor of two, so that jobs of a like size can share their stripes.
-uint64_t RoughQueries(const Plan& plan);
 
 }  // namespace nearjoin

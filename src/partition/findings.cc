@@ -28,17 +28,10 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     Lists& lists = *trained->mutable_stored()->mutable_lists();
     ivf::Unfold(lists);
     more.trained = trained;
-    if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists)) {
+    more.tree = std::make_shared<const CentroidTree>(
+        std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
+    if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
       more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
-    } else if (Seeks(plan, lists)) {
-      more.seeker = std::make_shared<const kmeans::Shortlister>(CentroidsOf(lists.tree()), pool);
-      // Far outliers among the centroids would make every row weigh them all, and finely.
-      if (more.seeker->panel().HasStretches()) more.seeker = nullptr;
-    }
-    // The seeker takes the memory of a tree that no row descends.
-    more.tree =
-        std::make_shared<const CentroidTree>(std::shared_ptr<StoredTree>(trained, lists.mutable_tree()),
-                                             more.seeker ? 0 : MostPackedBytes(plan.fleet()), pool);
   } else if (kind == Step::CALIBRATE) {
     more.probing = std::make_shared<const Probing>(Parse<Probing>(found));
     if (more.probing->has_rule()) {
@@ -67,7 +60,6 @@ Findings Findings::With(Step::Kind kind, const Findings& kept) const {
     more.trained = kept.trained;
     more.tree = kept.tree;
     more.spiller = kept.spiller;
-    more.seeker = kept.seeker;
   } else if (kind == Step::DEAL_EARLY) {
     more.early_deal = kept.early_deal;
   } else {

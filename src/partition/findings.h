@@ -21,8 +21,7 @@ struct Findings {
 
   std::shared_ptr<const TrainedLists> trained;
   std::shared_ptr<const CentroidTree> tree;
-  std::shared_ptr<const ivf::Spiller> spiller;        // Null unless each base row is in two lists.
-  std::shared_ptr<const kmeans::Shortlister> seeker;  // Null unless each seeks its one nearest list.
+  std::shared_ptr<const ivf::Spiller> spiller;  // Null unless each base row is in two lists.
   std::shared_ptr<const Deal> query_deal;
   std::shared_ptr<const Deal> early_deal;  // Null if there is none, or if it was not to be trusted.
   std::shared_ptr<const Deal> base_deal;

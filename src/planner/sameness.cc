@@ -1,5 +1,6 @@
 #include "planner/sameness.h"
 
+#include <bit>
 #include <initializer_list>
 
 #include "base/hash.h"
@@ -73,7 +74,7 @@ std::string AboutStripes(const Plan& plan) {
   // Tiles bring these along. What they change in a stripe is put back below.
   Except(spec, {"exclude", "exclude_scan", "exclude_where", "keep_unmatched", "min_score", "max_distance",
                 "recall"});
-  spec.set_nprobe(MaySieve(plan) || MaySeek(plan) ? 0 : 1);
+  spec.set_nprobe(MaySieve(plan) ? 0 : 1);
   if (MaySpill(plan)) spec.set_recall(plan.spec().recall());
   if (plan.has_approx()) spec.set_min_score(ThresholdOf(plan.spec()));
   // The queries' types have a say in how the rows are ranked.
@@ -82,11 +83,12 @@ std::string AboutStripes(const Plan& plan) {
         plan.queries().rows() > 0 ? plan.queries().attribute_schema() : "");
     *about.mutable_queries()->mutable_untyped_columns() = plan.queries().untyped_columns();
   }
-  // The number of queries has a say in whether rows spill, seek their lists, and are sieved. Otherwise it
-  // changes only the speed.
+  // The number of queries has a say in whether rows spill, and are sieved. Otherwise it changes only the
+  // speed.
   spec.set_approx(MaySieve(plan) &&
                   ivf::AreManyQueries(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base())));
-  about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries()) : RoughQueries(plan));
+  about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries())
+                                                   : std::bit_width(RowsToRead(plan.queries())) / 2);
   return CanonicalBytes(about);
 }
 

@@ -31,38 +31,6 @@ TEST(Lists, QueriesInALargeClusterAreExpectedToProbeMore) {
   EXPECT_GE(std::ranges::min(probes), 1);
 }
 
-TEST(Lists, TellHowManyRowsTheTreeMisplaces) {
-  constexpr uint32_t kDims = 192;
-  constexpr size_t kRows = 8000;
-  Pool pool(2);
-  std::mt19937 random(1);
-  std::normal_distribution<float> normal;
-  std::vector<float> values(kRows * kDims);
-  for (size_t i = 0; i < values.size(); ++i) values[i] = i % kDims < 32 ? normal(random) : 0;
-  const Matrix rows{values.data(), kRows, kDims};
-  EXPECT_EQ(TrainOnAll(rows, 100, /*choices=*/100, Metric::kL2, pool).misplaced(), 0);
-
-  Lists lists = TrainOnAll(rows, 600, /*choices=*/32, Metric::kL2, pool);
-  std::ranges::generate(values, [&, i = 0]() mutable { return i++ % kDims < 32 ? normal(random) : 0; });
-  const Matrix later = rows.Slice(0, 256);
-  std::vector<uint32_t> descended(later.rows);
-  CentroidTree(lists.tree(), pool).Assign(later, descended, pool);
-  double misplaced = 0;
-  for (size_t row = 0; row < later.rows; ++row) {
-    const auto square = [&](uint32_t list) {
-      double sum = 0;
-      for (size_t dim = 0; dim < kDims; ++dim)
-        sum += std::pow(values[row * kDims + dim] - lists.tree().float_centres(list * kDims + dim), 2);
-      return sum;
-    };
-    misplaced += descended[row] != std::ranges::min(CountUpTo(lists.tree().leaves()), {}, square);
-  }
-  ASSERT_GT(misplaced, 50);
-  EXPECT_NEAR(lists.misplaced(), misplaced / 256, 0.12);
-  ResampleAll(lists, later, pool);
-  EXPECT_NEAR(lists.misplaced(), misplaced / 256, 0.01);
-}
-
 TEST(Lists, SignsTellMuchOnlyWhereNeighboursStandOut) {
   constexpr uint32_t kDims = 256;
   std::mt19937 random(1);

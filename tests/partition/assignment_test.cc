@@ -29,30 +29,5 @@ TEST(Sieves, NotUnderAThresholdThatIsTightForTheLists) {
   EXPECT_TRUE(sieves(JobSpec::DOT, 0.95));
 }
 
-TEST(Seeks, WhereManyQueriesWouldGoFarForMisplacedRows) {
-  Plan plan;
-  plan.mutable_approx()->set_lists(50'000);
-  plan.mutable_base()->set_rows(1'500'000'000);
-  plan.mutable_base()->set_dims(256);
-  Lists lists;
-  lists.mutable_spreads()->resize(50'000, 0.7);
-  const auto seeks = [&](uint64_t queries, double rivals, double misplaced) {
-    plan.mutable_queries()->set_rows(queries);
-    lists.set_rivals(rivals);
-    lists.set_misplaced(misplaced);
-    return Seeks(plan, lists);
-  };
-  EXPECT_FALSE(seeks(100'000'000, 25, 0.05));
-  EXPECT_FALSE(seeks(100'000, 280, 0.3));
-  EXPECT_TRUE(seeks(100'000'000, 280, 0.3));
-  // Jobs share stripes by the queries that their filters pass, so only those may count.
-  plan.mutable_queries()->set_expected_matches(100'000);
-  EXPECT_FALSE(Seeks(plan, lists));
-  plan.mutable_queries()->clear_expected_matches();
-  // An index's rows have descended the tree, so a query's own list is found that way.
-  plan.mutable_approx()->mutable_index();
-  EXPECT_FALSE(Seeks(plan, lists));
-}
-
 }  // namespace
 }  // namespace nearjoin

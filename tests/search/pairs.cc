@@ -69,8 +69,6 @@ std::vector<Shortcut> Shortcuts() {
           {"own list", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
-          {"seeking", kApprox, {"--match-on", "--nprobe"}},
-          {"zones", kApprox, {"--match-on", "--nprobe"}},
           {"index", kBoth, {"--match-on", "--invalid"}},
           {"stripes of runs", kBoth, {"--match-on", "--invalid"}},
           {"codes", kBoth, {"--match-on", "--invalid", "--where", "--distinct-on"}}};
