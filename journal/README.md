@@ -23,6 +23,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The kernel's floors: how few float64 scores can a query get away with?](kernel-floors.md)
 - [The staircase: multiplying less by sharing a proof among near queries](kernel-staircase.md)
 - [The kernel's cliffs: data that sends most pairs to the float64 score](kernel-cliffs.md)
+- [Far tiles: where most of a large exact join goes](far-tiles.md)
 - [Small jobs with large results](kernel-small-jobs.md)
 - [Around the kernel: fewer copies of queries, and fewer bytes of result](around-the-kernel.md)
 - [Vetting excluded rows](exclusions.md) (`--exclude`, and the cost of each option)
@@ -48,6 +49,9 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: spilling on clusters, and a check of every cell](approx-checked.md)
 - [APPROX: when matches are rare](approx-rare-matches.md)
 - [APPROX: never missing a copy](approx-copies.md)
+- [APPROX: the sieve's roofline, and what made a visit cheaper](approx-entering-lists.md)
+- [APPROX: zones of lists](approx-zones.md)
+- [Generated data that is like text embeddings](text-like-data.md)
 
 ## Indexes
 

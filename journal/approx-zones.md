@@ -1,5 +1,8 @@
 # APPROX: zones of lists
 
+Seeking is in the history (`5877d881`, `2d18b80d`), and `79085100` took it out of the tree. It returns once the simulator and the fault run reach it, its end-to-end test proves that it seeks,
+and the generation is raised. Its first version let a job's rows depend on the job before, through kept stripes.
+
 Counts are from `count_bench`: the product's k-means and router, one limit for all queries, and a mean recall of 0.95. A join meets about 1.5 times as many pairs, for its margins. Each count is one run
 with 1,000 to 5,000 queries, and good to about a tenth. † marks k = 1, which stands for k = 20 among 10.5 times the rows; its pairs are scaled by that. Times are from a Zen 5 at three times its capacity.
 *Text* is [`generate --text-like`](text-like-data.md) in 256 dims.

@@ -29,7 +29,7 @@ So what was kept gains about 1.15x on a far tile whose queries are prepared, and
 - **A few queries met every row by mistake.** The last step also holds the rows that no query needs, and the estimate of a query's reach counted them.
   So nearly every meeting set its two to ten queries aside to meet 1,500 rows.
 - **I expected unpacking to be most of the rest.** It was a seventh, and half of that is measuring the tails, which stays.
-- **Another stripe's origin slows the dearest tiles.** The draft *Let stripes of different clusters share a space* allows points four times as long, where today's limit is twice.
+- **Another stripe's origin slows the dearest tiles.** A draft (`caca2e34`, removed in `9ac48b25`) allows points four times as long, where today's limit is twice.
   In `share_bench` on 160k x 2M in 10 clusters, the median tile went from 9.0 to 5.2 µs a query, but the dearest from 290 to 378, and the mean from 63 to 72. With today's limit the new staircase
   equals the old there (78.1 against 77.7, and 93.9 against 93.9). I blamed the rotation's drift in tight clusters, but sparing those changed nothing (357 to 468).
   My next guess, untested, is that visits and the order of a cell's rows depend on the origin.
