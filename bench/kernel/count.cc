@@ -256,9 +256,9 @@ void Count(const RowMaker& base, uint32_t count, const Witnesses& seen, const Op
   const double descending = CoreSeconds([&] { tree.Assign(seen.rows, descended, pool); });
   const double weighing = CoreSeconds([&] { nearest = spiller.Assign(seen.rows, pool); });
   std::cout << std::format(
-      "{} lists, {:.0f} rivals, {:.2f} misplaced, trained in {:.1f} s. A row descends in {:.2f} us, and "
+      "{} lists, {:.0f} rivals, trained in {:.1f} s. A row descends in {:.2f} us, and "
       "seeks in {:.2f}\n",
-      tree.leaves(), lists.rivals(), lists.misplaced(), training, 1e6 * descending / seen.rows.rows,
+      tree.leaves(), lists.rivals(), training, 1e6 * descending / seen.rows.rows,
       1e6 * weighing / seen.rows.rows);
   std::vector<uint32_t> zone_of_list = CountUpTo(tree.leaves());
   for (uint32_t& zone : zone_of_list) zone /= options.zone_lists[0];
