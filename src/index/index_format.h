@@ -82,7 +82,8 @@ struct StoredIndex {
 // The table properties that name the moves among `outcome`'s parts, and by which a later job tells whether
 // another tool has touched its files.
 std::map<std::string, std::string> IndexProperties(const Outcome& outcome);
-// A format before the first usable one may have lost rows or kept stale values, so no job uses any file of it but the manifest.
+// A format before the first usable one may have lost rows or kept stale values, so jobs use only its
+// manifest.
 bool HasEarlierFormat(const StoredIndex& index);
 // Whether the index has just the files that nearjoin left in it, and their rows add up to its base's.
 bool IsIntact(const StoredIndex& index);
