@@ -14,6 +14,8 @@ namespace nearjoin {
 uint32_t FormatVersionOf(const google::protobuf::Message& record) {
   const auto* kind = record.GetDescriptor();
   if (kind == Outcome::descriptor() || kind == Ending::descriptor()) return kEndingVersion;
+  if (kind == History::descriptor() || kind->name() == "EndedJob" || kind->name() == "ResultOffer")
+    return kStatusVersion;
   if (kind == IndexManifest::descriptor()) return kIndexVersion;
   // A coordinator that cannot read the leader's plans must not take the lead, so it cannot read that either.
   if (kind->name() == "Leadership") return kBuildGeneration;

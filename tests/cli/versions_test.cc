@@ -13,6 +13,7 @@
 #include "job/ended_job.pb.h"
 #include "job/offer.pb.h"
 #include "job/opening.pb.h"
+#include "job/verdict.pb.h"
 #include "join/tile.pb.h"
 #include "kmeans/tree.pb.h"
 #include "partition/training.pb.h"
@@ -44,8 +45,11 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"Outcome 2", 0x9ea8e44},      {"Ending 2", 0xc8590d7b},        {"History 1", 0xc008d348},
       {"ResultOffer 1", 0x6ef10a61}, {"IndexManifest 5", 0xc915ae53}, {"messages 6", 0xa601ec28},
       {"Plan 7", 0xcb844382},        {"Progress 7", 0x661a4ffb},      {"Leadership 7", 0x22357b93},
-      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},      {"Plan 8", 0xcb844382},
-      {"Progress 8", 0x661a4ffb},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x99fb0878},
+      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},      {"Plan 8", 0x13e72b79},
+      {"Progress 8", 0x1d2d7868},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x6da0dedc},
+      {"Outcome 3", 0xc6056ddf},     {"Ending 3", 0x8261a202},        {"EndedJob 2", 0x46a30a46},
+      {"History 2", 0xbc817bbd},     {"ResultOffer 2", 0xc327433},    {"IndexManifest 6", 0xba6da849},
+      {"Verdict 1", 0x40f769f0},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
@@ -67,6 +71,7 @@ TEST(Versions, RecordsChangeOnlyWithThem) {
   expect_known(Leadership());
   expect_known(Outcome());
   expect_known(Ending());
+  expect_known(Verdict());
   expect_known(EndedJob());
   expect_known(History());
   expect_known(ResultOffer());

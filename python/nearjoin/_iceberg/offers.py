@@ -24,7 +24,7 @@ from nearjoin._iceberg.places import lacks_snapshots
 from nearjoin._iceberg.settings import with_keys_of_profile
 from nearjoin._iceberg.syncing import sync
 
-FORMAT_VERSION = 1
+FORMAT_VERSIONS = (1, 2)
 RUN_NOTE = "nearjoinJobId"
 COMMITTED, DROPPED = "committed", "dropped"  # Any other mark is the claim of a registration.
 
@@ -102,7 +102,7 @@ class Offers:
             return None
         except ValueError as error:
             raise InputError(f"{self.location(run)} is damaged: {error}", "delete it") from error
-        if (version := record.get("format_version")) != FORMAT_VERSION:
+        if (version := record.get("format_version")) not in FORMAT_VERSIONS:
             raise InputError(
                 f"{self.location(run)} has format version {version}", "use the nearjoin that wrote it"
             )
