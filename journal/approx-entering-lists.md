@@ -96,6 +96,21 @@ Recalls are of 3,000 queries against the exact join.
 
 The wrong guess was that a visit mostly waits for memory, so that fetching ahead would cure it. Most such changes only moved the samples to another function.
 
+## Against the release, on an idle machine
+
+`5f79d8c` and `d31d054d` ran in turn, three times each, on Zen 3 cores with only AVX2. The five jobs ran side by side, each on four workers of one thread, by `bench/data_path.py`.
+Times are **measured** core-seconds of all nodes. Recall and its worst tenth are against an exact join of 2,000 queries. The new side also has own lists, [cheaper far tiles](far-tiles.md) and the verdict.
+
+| Join | Old | New | Gain of medians | Recall, worst tenth: old; new |
+|---|---|---|---|---|
+| 600k x 7.5M x 256 in 12 clusters and 268 lists | 316, 271, 302 | 259, 297, 278 | 1.09x | 0.970, 0.873; 0.970, 0.874 |
+| `phrases` | 132, 127, 144 | 121, 123, 124 | 1.07x | 0.957, 0.818; 0.957, 0.820 |
+| Text-like, 1M x 3M x 256 | 252, 248, 280 | 227, 258, 231 | 1.09x | 0.957, 0.835; 0.956, 0.833 |
+| EXACT, 100k x 2M x 256 in 64 clusters | 79, 80, 92 | 69, 78, 79 | 1.02x | Equal digests |
+| EXACT, 20,000 queries of `phrases` | 134, 138, 162 | 125, 137, 137 | 1.01x | Equal digests |
+
+**Only the ranges of `phrases` do not overlap, and no gain exceeds the old side's own spread.** The host disturbed the old side's third run, which flatters the new one. Ten tiny joins took 1.0 s on both sides.
+
 ## What is left, in order
 
 1. **Lists just under a multiple of 512 rows.** Lists of 1,000 would take 2.0 blocks in place of 2.5, which is about a tenth of a search. On paper no narrower count repays itself.
