@@ -128,7 +128,10 @@ def test_a_lance_dataset_gives_each_row_of_its_default_scan_once(tmp_path, stora
     written = lance.write_dataset(rows[:4000], tmp_path, max_rows_per_file=1000, data_storage_version=storage)
     written.create_scalar_index("shop", "BTREE")
     lance.write_dataset(rows[4000:], tmp_path, mode="append").delete("id % 7 = 0")
-    for options in LANCE_SCANS:
+    for scan in LANCE_SCANS:
+        # Through an index, the legacy format gives its rows in no fixed order, so an offset names no rows.
+        in_order = {"use_scalar_index": False} if storage == "legacy" and "offset" in scan else {}
+        options = scan | in_order
         dataset = lance.dataset(tmp_path, default_scan_options=options)
         found = nearjoin.join(dataset, BASE, k=1).to_numpy().query_ids
         assert found.tolist() == sorted(dataset.to_table()["id"].to_pylist()), options
