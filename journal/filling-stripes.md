@@ -1,5 +1,7 @@
 # Filling stripes while the base is read
 
+The counting after the last read is overruled by [Dealing stripes from samples](deal-from-samples.md).
+
 ## The problem
 
 On 285 real machines the large job shipped 2.9 times its input, and 37 s followed its last read. On 319, with a larger base, 70 to 90 s lay between the last read and

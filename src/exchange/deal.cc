@@ -1,12 +1,14 @@
 #include "exchange/deal.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <queue>
 #include <ranges>
 #include <utility>
 
-#include "exchange/product.h"
+#include "base/count_up.h"
+#include "exchange/tallies.h"
 
 namespace nearjoin {
 namespace {
@@ -70,6 +72,16 @@ std::vector<uint32_t> LightestFirst(std::span<const uint64_t> sizes, uint32_t pa
   return part_of_item;
 }
 
+void SetRuns(StoredDeal& deal, const std::map<uint64_t, uint32_t>& part_from_key) {
+  deal.clear_first_keys();
+  deal.clear_part_of_run();
+  for (const auto& [key, part] : part_from_key) {
+    if (!deal.part_of_run().empty() && *deal.part_of_run().rbegin() == part) continue;
+    deal.add_first_keys(deal.first_keys().empty() ? 0 : key);
+    deal.add_part_of_run(part);
+  }
+}
+
 StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part, uint32_t regions) {
   StoredDeal deal = Recount({}, counts);
   deal.set_parts(parts);
@@ -97,8 +109,7 @@ StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_pe
   return deal;
 }
 
-Deal::Deal(StoredDeal stored, ListCounts tallies) : stored_(std::move(stored)), tallies_(std::move(tallies)) {
-  pieces_.set_table(Selection::TALLIES);
+Deal::Deal(StoredDeal stored) : stored_(std::move(stored)) {
   for (uint32_t list = 0; std::cmp_less(list, stored_.rows_of_list_size()); ++list) {
     const std::vector<Piece> pieces = PiecesOf(list);
     std::vector<uint32_t> parts(pieces.size());
@@ -106,10 +117,47 @@ Deal::Deal(StoredDeal stored, ListCounts tallies) : stored_(std::move(stored)), 
     std::ranges::sort(parts);
     parts.erase(std::ranges::unique(parts).begin(), parts.end());
     parts_of_list_.Append(parts);
-    if (parts.size() <= 1) continue;
-    for (const Piece& piece : pieces)
-      pieces_.MergeFrom(SelectRange(Selection::TALLIES, piece.first, piece.last));
   }
+}
+
+std::optional<StoredDeal> Deal::Mended(double most_rows) const {
+  const std::vector<double> rows = RowsOfParts();
+  // Givers and takers both end halfway between the mean and the most.
+  const double even = std::reduce(rows.begin(), rows.end()) / stored_.parts();
+  const double aim = std::midpoint(even, most_rows);
+  std::vector<double> excess(rows.size());
+  std::ranges::transform(rows, excess.begin(), [&](double own) { return own > most_rows ? own - aim : 0; });
+  std::vector<uint32_t> takers = CountUpTo(rows.size());
+  std::ranges::stable_sort(takers, {}, [&](uint32_t part) { return rows[part]; });
+  const auto givers = std::ranges::count_if(excess, [](double own) { return own > 0; });
+
+  std::map<uint64_t, uint32_t> part_from_key;
+  for (int run = 0; run < stored_.first_keys_size(); ++run)
+    part_from_key[stored_.first_keys(run)] = stored_.part_of_run(run);
+  int64_t taken = 0;
+  double room = 0;
+  for (uint32_t list = 0; list < parts_of_list_.size(); ++list) {
+    const double rows_per_key = static_cast<double>(RowsOf(list)) * 0x1p-32;
+    for (auto [first, last, part] : PiecesOf(list)) {
+      while (first <= last && excess[part] > 0) {
+        if (room <= 0) {
+          if (2 * (givers + taken + 1) > std::ssize(rows)) return std::nullopt;
+          room = aim - rows[takers[taken++]];
+          if (room <= 0) return std::nullopt;
+        }
+        const double keys = std::min(static_cast<double>(last - first + 1),
+                                     std::ceil(std::min(excess[part], room) / rows_per_key));
+        part_from_key[first] = takers[taken - 1];
+        first += static_cast<uint64_t>(keys);
+        part_from_key.try_emplace(first, part);
+        excess[part] -= keys * rows_per_key;
+        room -= keys * rows_per_key;
+      }
+    }
+  }
+  StoredDeal mended = stored_;
+  SetRuns(mended, part_from_key);
+  return mended;
 }
 
 std::vector<Deal::Piece> Deal::PiecesOf(uint32_t list) const {
@@ -186,33 +234,28 @@ std::vector<uint32_t> Deal::Bundle(uint32_t bundles) const {
   return bundle_of_part;
 }
 
-std::vector<uint64_t> Deal::FingerprintsOfParts() const {
+Selection Deal::SelectRuns(Selection::Table table) const {
+  Selection selection;
+  for (int run = 0; run < stored_.first_keys_size(); ++run)
+    selection.MergeFrom(SelectRange(table, stored_.first_keys(run), LastKeyOf(run)));
+  return selection;
+}
+
+std::vector<uint64_t> Deal::SumsOfParts(std::span<const uint64_t> of_runs) const {
   std::vector<uint64_t> sums(stored_.parts());
-  for (uint32_t list = 0; const uint32_t checksum : stored_.checksum_of_list()) {
-    if (PartsOf(list).size() == 1)
-      sums[PartsOf(list)[0]] += FingerprintOfRows(list, {RowsOf(list), checksum});
-    ++list;
-  }
-  for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges())
-    sums[PartOf(range.first())] += FingerprintOfRows(ListOfKey(range.first()), tallies_.Of(piece++));
+  for (int run = 0; const uint64_t of_run : of_runs) sums[stored_.part_of_run(run++)] += of_run;
   return sums;
 }
 
-bool Deal::IsComplete(uint32_t part, ListCounts found) const {
-  const auto has_some = [&](uint32_t list) { return std::ranges::binary_search(PartsOf(list), part); };
-  // The other parts' pieces count as they were tallied, so that a split list must add up too.
-  for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges()) {
-    const auto [rows, checksum] = tallies_.Of(piece++);
-    const uint32_t list = ListOfKey(range.first());
-    if (PartOf(range.first()) != part && has_some(list)) found.Add(list, rows, checksum);
-  }
-  for (uint32_t list = 0; list < std::max(parts_of_list_.size(), found.rows.size()); ++list) {
-    const auto whole = has_some(list)
-                           ? std::pair(RowsOf(list), stored_.checksum_of_list(static_cast<int>(list)))
-                           : std::pair<uint64_t, uint32_t>();
-    if (found.Of(list) != whole) return false;
-  }
-  return true;
+StoredDeal Deal::Tallied(const ListCounts& tallies) const {
+  std::vector<uint64_t> of_runs(tallies.rows.size());
+  for (uint32_t run = 0; run < of_runs.size(); ++run) of_runs[run] = FingerprintOfRows(tallies.Of(run));
+  const std::vector<uint64_t> of_parts = SumsOfParts(of_runs);
+  StoredDeal deal = stored_;
+  deal.mutable_fingerprint_of_part()->Assign(of_parts.begin(), of_parts.end());
+  deal.set_fingerprint(FingerprintOfTallies(tallies));
+  deal.set_rows(std::reduce(tallies.rows.begin(), tallies.rows.end()));
+  return deal;
 }
 
 }  // namespace nearjoin

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -15,6 +17,8 @@ namespace nearjoin {
 
 // Deals items of the given sizes in order, each to the part that has the least so far. Returns their parts.
 std::vector<uint32_t> LightestFirst(std::span<const uint64_t> sizes, uint32_t parts);
+// Replaces the deal's runs. Each key goes to the part of the last entry at or below it, or else of the first.
+void SetRuns(StoredDeal& deal, const std::map<uint64_t, uint32_t>& part_from_key);
 
 class Deal {
  public:
@@ -24,11 +28,14 @@ class Deal {
   static StoredDeal Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part,
                          uint32_t regions = 1);
 
-  // Keeps the cuts of a deal that was made from some of the rows, and fills in the lists' true counts.
+  // Keeps the cuts of a deal, and gives it these counts.
   static StoredDeal Recount(StoredDeal deal, const ListCounts& counts);
 
-  // `tallies` are those of SelectPieces, once they are known.
-  explicit Deal(StoredDeal stored, ListCounts tallies = {});
+  explicit Deal(StoredDeal stored);
+
+  // Moves keys from the parts with over `most_rows` to the smallest ones. All others keep theirs. There is no
+  // such deal if those would be under half of the parts.
+  std::optional<StoredDeal> Mended(double most_rows) const;
 
   const StoredDeal& stored() const { return stored_; }
   uint64_t RowsOf(uint32_t list) const {
@@ -50,13 +57,12 @@ class Deal {
   // Shares out the parts evenly, in the order of their first keys. Returns the bundle of each.
   std::vector<uint32_t> Bundle(uint32_t bundles) const;
 
-  // The tallies of the pieces into which lists are split.
-  const Selection& SelectPieces() const { return pieces_; }
-
-  // Whether the rows are exactly the part's, by the counts of its whole lists and the tallies of its pieces.
-  bool IsComplete(uint32_t part, ListCounts found) const;
-  // By the same counts and tallies. See FingerprintOfRows.
-  std::vector<uint64_t> FingerprintsOfParts() const;
+  // A range for each run, to ask for their tallies.
+  Selection SelectRuns(Selection::Table table) const;
+  // Given a number for each run, such as its tallied rows.
+  std::vector<uint64_t> SumsOfParts(std::span<const uint64_t> of_runs) const;
+  // The stored deal with the fingerprints that these tallies give.
+  StoredDeal Tallied(const ListCounts& tallies) const;
 
  private:
   // The keys of one list that lie in one run.
@@ -73,8 +79,6 @@ class Deal {
 
   StoredDeal stored_;
   Ragged<uint32_t> parts_of_list_;
-  Selection pieces_;
-  ListCounts tallies_;
 };
 
 }  // namespace nearjoin

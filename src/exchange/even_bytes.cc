@@ -104,13 +104,7 @@ double BytesOfLargestPart(const StoredDeal& deal, const ListCounts& counts) {
 
 StoredDeal WithEvenBytes(StoredDeal deal, const ListCounts& counts, double most) {
   if (BytesOfLargestPart(deal, counts) <= most) return deal;
-  deal.clear_first_keys();
-  deal.clear_part_of_run();
-  for (const auto& [key, part] : DealFromTwoPiles(counts, deal.parts())) {
-    if (!deal.part_of_run().empty() && *deal.part_of_run().rbegin() == part) continue;
-    deal.add_first_keys(deal.first_keys().empty() ? 0 : key);
-    deal.add_part_of_run(part);
-  }
+  SetRuns(deal, DealFromTwoPiles(counts, deal.parts()));
   return deal;
 }
 

@@ -40,15 +40,26 @@ SpareCopy::View HeldRows::FirstVectors() const {
 Batch HeldRows::Load() const {
   if (rows_) return rows_;
   const Batch others = on_scratch_->ReadWithoutVectors(CountUpTo(size()));
-  const uint64_t bytes = size() * on_scratch_->vector_bytes();
-  SpareCopy::View first = FirstVectors();
-  if (first && first->size() == bytes)
+  if (SpareCopy::View first = FirstVectors(); first && first->size() == vector_bytes())
     return on_scratch_->WithVectors(others, std::make_shared<ViewBuffer>(std::move(first)));
-  const auto vectors = table::AllocateLarge(bytes);
-  const std::span<char> room = vectors->mutable_span_as<char>();
-  const size_t copied = first ? std::exchange(first, nullptr)->copy(room.data(), bytes) : 0;
-  on_scratch_->ReadBytesOfVectors(copied, room.subspan(copied));
+  const auto vectors = table::AllocateLarge(vector_bytes());
+  CopyVectors(vectors->mutable_span_as<char>());
   return on_scratch_->WithVectors(others, vectors);
+}
+
+void HeldRows::CopyVectors(std::span<char> out) const {
+  SpareCopy::View first = FirstVectors();
+  const size_t copied = first ? std::exchange(first, nullptr)->copy(out.data(), out.size()) : 0;
+  on_scratch_->ReadBytesOfVectors(copied, out.subspan(copied));
+}
+
+void HeldRows::PrefetchVectors() const {
+  if (vector_bytes() == 0) return;
+  std::vector<uint32_t> rows = CountUpTo(size());
+  if (const SpareCopy::View first = FirstVectors())
+    rows.erase(rows.begin(),
+               rows.begin() + static_cast<int64_t>(first->size() / on_scratch_->vector_bytes()));
+  ScratchRows::Found{on_scratch_.get(), std::move(rows)}.Prefetch();
 }
 
 Batch HeldRows::TakeWithoutVectors(std::vector<uint32_t> rows) const {

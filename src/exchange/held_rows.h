@@ -27,8 +27,13 @@ class HeldRows {
   Batch Load() const;
   // The rows must rise.
   Batch TakeWithoutVectors(std::vector<uint32_t> rows) const;
-  // Of rows on scratch. It may be null.
-  SpareCopy::View FirstVectors() const;
+
+  // These are for rows on scratch.
+  uint64_t vector_bytes() const { return on_scratch_ ? size() * on_scratch_->vector_bytes() : 0; }
+  SpareCopy::View FirstVectors() const;  // It may be null.
+  void CopyVectors(std::span<char> out) const;
+  // Starts the disk on those that are not in memory.
+  void PrefetchVectors() const;
 
  private:
   Batch rows_;

@@ -39,6 +39,12 @@ Selection SelectShare(Selection::Table table, uint32_t part, uint32_t parts, uin
   return SelectRange(table, keys * part / parts, keys * (part + 1) / parts - 1);
 }
 
+std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key) {
+  const auto range = std::ranges::lower_bound(selection.ranges(), key, {}, &Selection::Range::last);
+  if (range == selection.ranges().end() || key < range->first()) return std::nullopt;
+  return range - selection.ranges().begin();
+}
+
 void ListCounts::Add(uint32_t list, uint64_t count, uint32_t checksum) {
   if (list >= rows.size()) {
     rows.resize(list + size_t{1});
@@ -50,6 +56,13 @@ void ListCounts::Add(uint32_t list, uint64_t count, uint32_t checksum) {
 
 std::pair<uint64_t, uint32_t> ListCounts::Of(uint32_t list) const {
   return list < rows.size() ? std::pair(rows[list], checksums[list]) : std::pair<uint64_t, uint32_t>();
+}
+
+uint64_t ListCounts::Fingerprint() const {
+  uint64_t sum = 0;
+  for (uint32_t list = 0; list < rows.size(); ++list)
+    sum += FingerprintOfRows({rows[list], ChecksumInList(list, Of(list))});
+  return sum;
 }
 
 void ListCounts::AddKeys(std::span<const uint64_t> keys) {
@@ -68,6 +81,12 @@ ListCounts ListCounts::OfRows(const Batch& listed) {
   for (size_t row = 0; const uint64_t bytes : BytesOfEachRow(*others))
     counts.bytes[ListOfKey(keys[row++])] += vector_bytes + bytes;
   return counts;
+}
+
+ListCounts ListCounts::In(const Batch& counts) {
+  ListCounts sums;
+  if (counts) sums.AddBatch(*counts);
+  return sums;
 }
 
 // A batch of counts has the rows, any bytes, and a key that holds the list and its checksum.

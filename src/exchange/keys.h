@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -30,9 +31,17 @@ Selection SelectRange(Selection::Table table, uint64_t first = 0, uint64_t last 
 // One of `parts` equal ranges of the keys up to `last`.
 Selection SelectShare(Selection::Table table, uint32_t part, uint32_t parts, uint64_t last = UINT64_MAX);
 
-// Of some rows of a list, given as in ListCounts. The fingerprints of any pieces add up to that of the whole.
-inline uint64_t FingerprintOfRows(uint32_t list, std::pair<uint64_t, uint32_t> count) {
-  return (Hash(list) | 1) * (count.first + (uint64_t{count.second} << 32));
+// The number of the range that has the key, if any has.
+std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key);
+
+// A checksum of some keys of one list that tells the list too. Those of any pieces add up to that of the
+// whole.
+inline uint32_t ChecksumInList(uint32_t list, std::pair<uint64_t, uint32_t> count) {
+  return count.second + static_cast<uint32_t>(count.first * Hash(list));
+}
+// Of so many rows with that sum of ChecksumInList. It adds up likewise.
+inline uint64_t FingerprintOfRows(std::pair<uint64_t, uint32_t> count) {
+  return count.first + (uint64_t{count.second} << 32);
 }
 
 // How many rows each list has. The checksum is the sum of their keys' lower halves.
@@ -43,6 +52,7 @@ struct ListCounts {
 
   // Their first column has the vectors.
   static ListCounts OfRows(const Batch& listed);
+  static ListCounts In(const Batch& counts);  // Null has none.
 
   void AddKeys(std::span<const uint64_t> keys);
   void AddBatch(const arrow::RecordBatch& counts);
@@ -52,6 +62,8 @@ struct ListCounts {
   // The rows and the checksum.
   std::pair<uint64_t, uint32_t> Of(uint32_t list) const;
   uint64_t BytesOf(uint32_t list) const { return list < bytes.size() ? bytes[list] : 0; }
+  // Of the rows of all lists.
+  uint64_t Fingerprint() const;
 };
 
 }  // namespace nearjoin

@@ -22,23 +22,17 @@ KeyedRows KeyedRows::OnScratch(Scratch& scratch, Caching caching) const {
   return KeyedRows(std::make_shared<const ScratchRows>(scratch, AsSlices(rows_), *order_, caching));
 }
 
-std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key) {
-  const auto range = std::ranges::lower_bound(selection.ranges(), key, {}, &Selection::Range::last);
-  if (range == selection.ranges().end() || key < range->first()) return std::nullopt;
-  return range - selection.ranges().begin();
+std::vector<uint64_t> KeyedRows::KeysIn(const Selection& selection) const {
+  const Batch keyed = on_scratch_ ? on_scratch_->Find(selection).others
+                                  : Pick(DropColumns(rows_, 0, rows_->num_columns() - 1), RowsIn(selection));
+  return {KeysOf(*keyed).begin(), KeysOf(*keyed).end()};
 }
 
-Batch KeyedRows::Tally(const Selection& selection) const {
-  const Batch keyed = on_scratch_ ? on_scratch_->Find(selection).others : rows_;
-  ListCounts tallies;
-  for (const uint64_t key : KeysOf(*keyed)) {
-    if (const auto range = RangeOf(selection, key)) tallies.Add(*range, 1, static_cast<uint32_t>(key));
-  }
-  return tallies.ToBatch();
+void KeyedRows::PrefetchKeys() const {
+  if (on_scratch_) on_scratch_->PrefetchKeys();
 }
 
 Batch KeyedRows::Select(const Selection& selection) const {
-  if (selection.table() == Selection::TALLIES) return Tally(selection);
   if (on_scratch_) return ScratchRows::Complete(std::array{on_scratch_->Find(selection)});
   return Pick(rows_, RowsIn(selection));
 }
@@ -77,9 +71,9 @@ std::vector<Picks> KeyedRows::PickFrom(std::span<const KeyedRows> tables, const 
 std::pair<Batch, size_t> KeyedRows::SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
                                                uint64_t most_bytes, Pool& pool) {
   const bool is_added_up = IsAddedUp(selection.table());
-  // Counts and tallies are read in hundreds of small parts, each of which would wait for the disk.
+  // Counts are read in hundreds of small parts, each of which would wait for the disk.
   for (const KeyedRows& table : tables) {
-    if (is_added_up && table.on_scratch_) table.on_scratch_->PrefetchKeys();
+    if (is_added_up) table.PrefetchKeys();
   }
   std::vector<Batch> pieces;
   std::vector<ScratchRows::Found> found;

@@ -34,6 +34,9 @@ class KeyedRows {
   uint64_t bytes() const { return rows_ ? BytesOf(rows_) : on_scratch_->bytes(); }
 
   Batch Select(const Selection& selection) const;
+  // Only their keys. PrefetchKeys spares many small reads of the disk.
+  std::vector<uint64_t> KeysIn(const Selection& selection) const;
+  void PrefetchKeys() const;
   // Selects from the first tables, until it has `most_bytes`. Returns their rows, and how many tables it
   // took.
   static std::pair<Batch, size_t> SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
@@ -47,7 +50,6 @@ class KeyedRows {
   explicit KeyedRows(std::shared_ptr<const ScratchRows> on_scratch) : on_scratch_(std::move(on_scratch)) {}
   uint64_t BytesOfRows(size_t count) const { return bytes() * count / std::max<size_t>(size(), 1); }
   std::vector<uint32_t> RowsIn(const Selection& selection) const;
-  Batch Tally(const Selection& selection) const;
 
   Batch rows_;
   std::shared_ptr<const std::vector<uint32_t>> order_;
@@ -56,16 +58,10 @@ class KeyedRows {
 
 using Product = std::map<Selection::Table, KeyedRows>;
 
-inline const KeyedRows& TableOf(const Product& product, Selection::Table table) {
-  return product.at(table == Selection::TALLIES ? Selection::ROWS : table);
+inline bool AreTallies(Selection::Table table) {
+  return table == Selection::TALLIES || table == Selection::EARLY_TALLIES;
 }
-
-inline bool IsAddedUp(Selection::Table table) {
-  return table == Selection::COUNTS || table == Selection::TALLIES;
-}
-
-// The number of the range that has the key, if any has.
-std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key);
+inline bool IsAddedUp(Selection::Table table) { return table == Selection::COUNTS || AreTallies(table); }
 
 // Rows that a task or a stripe takes from the products of an earlier step.
 struct Need {

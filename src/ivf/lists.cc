@@ -229,30 +229,6 @@ bool SignsTellMuch(const Matrix& rows, Metric metric) {
   return 4 * clear >= 3 * asking.size();
 }
 
-std::vector<double> RelativeProbes(const Lists& lists, Pool& pool) {
-  constexpr size_t kMostMeasured = 2048;
-  // A query probes all of a small cluster, and a tenth of one with thousands of lists.
-  constexpr double kGrowth = 2.0 / 3;
-  const Matrix centroids = CentroidsOf(lists.tree());
-  const kmeans::Codebook all({centroids, CountUpTo(centroids.rows)});
-  // Lists with adjacent numbers are neighbours, so one can stand for the next few.
-  const size_t stride = DivideUp(centroids.rows, kMostMeasured);
-  std::vector<uint32_t> measured = CountUpTo(DivideUp(centroids.rows, stride));
-  for (uint32_t& list : measured) list *= stride;
-  std::vector<double> probes(centroids.rows);
-  pool.ParallelRanges(measured.size(), 128, [&](size_t begin, size_t end) {
-    const auto some = std::span(measured).subspan(begin, end - begin);
-    RankLists(all.panel, {centroids, some}, all.frame,
-              [&](size_t index, const kmeans::Points& /*points*/, size_t /*point*/, Ranking& ranking) {
-                const uint32_t own = some[index];
-                const double most = kRivalExcess * lists.spreads(own) * all.frame.scale * all.frame.scale / 2;
-                std::fill_n(&probes[own], std::min(stride, probes.size() - own),
-                            std::pow(CountWithin(ranking, most), kGrowth));
-              });
-  });
-  return probes;
-}
-
 bool Resample(Lists& lists, std::span<const Tally> tallies) {
   const Fit fit = Describe(tallies, lists);
   return fit.distance() <= kFarther * lists.trained_fit().distance() &&

@@ -33,9 +33,6 @@ double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& poo
 // Whether signs would tell most rows' neighbours from the other rows of their lists, judged likewise.
 bool SignsTellMuch(const Matrix& rows, Metric metric);
 
-// By list, in proportion to how many lists a query that falls in it would probe. It is only a rough guess.
-std::vector<double> RelativeProbes(const Lists& lists, Pool& pool);
-
 // Turns the lists' branches, if they have any, into their tree.
 void Unfold(Lists& lists);
 StoredTree TreeOf(Lists lists);

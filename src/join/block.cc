@@ -19,7 +19,9 @@ namespace nearjoin {
 namespace {
 
 // There is room for kProbesPlannedFor probes for each query that the layout plans for, and one more for every
-// kMemoryPerProbe bytes of the worker's memory.
+// kMemoryPerProbe bytes of the worker's memory. If it has over kBlocksPlannedFor blocks, they share the
+// latter.
+constexpr uint32_t kBlocksPlannedFor = 4;
 constexpr size_t kMemoryPerProbe = 1024;
 constexpr size_t kProbesPlannedFor = 64;
 constexpr double kNoFloor = -std::numeric_limits<double>::infinity();
@@ -278,8 +280,10 @@ Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<
 }
 
 size_t MostProbes(const Plan& plan) {
+  const Layout& layout = plan.layout();
+  const size_t sharers = layout.has_elevator() ? DivideUp(layout.blocks_per_worker(), kBlocksPlannedFor) : 1;
   return SizeOf("probes", kProbesPlannedFor,
-                plan.layout().span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe);
+                layout.span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe / sharers);
 }
 
 // The sample ignores the threshold, so that queries without a match still show how far they would probe.

@@ -17,6 +17,9 @@ namespace nearjoin {
 // A deal leaves some blocks so many times larger than the mean.
 inline constexpr double kLargestBlock = 1.25;
 
+// A worker with an elevator has many blocks open. Only so many at once make copies of their rows.
+inline uint32_t BusyBlocks(const Fleet& fleet) { return std::min(fleet.threads() + 1, 4U); }
+
 struct Block {
   Rows queries;  // They have their keys, and the same order in every attempt and pass.
   Candidates best;

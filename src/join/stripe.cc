@@ -8,6 +8,7 @@
 #include "base/arrow_status.h"
 #include "base/choices.h"
 #include "base/count_up.h"
+#include "base/free_memory.h"
 #include "exchange/keys.h"
 #include "join/block.h"
 #include "join/id_room.h"
@@ -23,6 +24,7 @@
 #include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
+#include "table/file/file_bytes.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -136,16 +138,16 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                    .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
                    .prune = !plan.spec().tuning().no_prune()};
   if (std::isfinite(ThresholdOf(plan.spec()))) input.expected_threshold = ThresholdOf(plan.spec());
-  std::vector<const HeldRows*> slot_of_piece;
+  std::vector<size_t> slot_of_piece;
   for (size_t slot = 0; slot < loaded.size(); ++slot) {
     if (loaded[slot]->num_rows() == 0) continue;
     input.pieces.push_back(Rows{loaded[slot]}.vectors());
-    slot_of_piece.push_back(&slots_[slot % slots_.size()]);
+    slot_of_piece.push_back(slot % slots_.size());
   }
   if (MaySketch(plan)) input.common_spaces = &spaces;
   if (input.metric == Metric::kDot && MaySketch(plan)) longest_row_ = LongestRow(input.pieces);
   if (slots_.front().on_scratch() != nullptr) {
-    input.lend = [slot_of_piece](uint32_t piece) { return slot_of_piece[piece]->FirstVectors(); };
+    input.lend = [this, slot_of_piece](uint32_t piece) { return Lend(slot_of_piece[piece]); };
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
       std::vector<ScratchFile::StartedRead> reads;
@@ -205,6 +207,41 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
 }
 
 std::span<const uint64_t> Stripe::positions() const { return ValuesOf<uint64_t>(*labels_, kPositionLabel); }
+
+struct Stripe::Values {
+  std::shared_ptr<arrow::Buffer> bytes;
+  std::vector<std::string_view> of_slots;
+};
+
+std::shared_ptr<const Stripe::Values> Stripe::LoadValues(std::shared_ptr<const Values> left,
+                                                         Pool& pool) const {
+  std::vector<uint64_t> starts{0};
+  for (const HeldRows& slot : slots_) starts.push_back(starts.back() + slot.vector_bytes());
+  // Spare copies make room.
+  const MemoryClaim claim(starts.back() - std::min<uint64_t>(starts.back(), left ? left->bytes->size() : 0));
+  left.reset();
+  const auto values = std::make_shared<Values>(table::AllocateLarge(starts.back()));
+  values->of_slots.resize(slots_.size());
+  pool.ParallelFor(slots_.size(), [&](size_t slot) {
+    const auto room =
+        values->bytes->mutable_span_as<char>().subspan(starts[slot], slots_[slot].vector_bytes());
+    if (!room.empty()) slots_[slot].CopyVectors(room);
+    values->of_slots[slot] = {room.data(), room.size()};
+  });
+  const std::lock_guard lock(mutex_);
+  values_ = values;
+  return values;
+}
+
+void Stripe::PrefetchValues() const { std::ranges::for_each(slots_, &HeldRows::PrefetchVectors); }
+
+SpareCopy::View Stripe::Lend(size_t slot) const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Values> values = values_.lock();
+  lock.unlock();
+  NoteShortcut("elevator", values != nullptr);
+  return values ? SpareCopy::View(values, &values->of_slots[slot]) : slots_[slot].FirstVectors();
+}
 
 void Stripe::IndexCarriedColumns(const std::vector<Batch>& loaded, Pool& pool) {
   std::vector<std::vector<uint64_t>> bytes(loaded.size());

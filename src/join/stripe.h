@@ -6,6 +6,7 @@
 
 #include <limits>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -58,6 +59,13 @@ class Stripe {
   // See FingerprintOfStripe.
   uint64_t fingerprint() const { return fingerprint_; }
   const std::vector<HeldRows>& slots() const { return slots_; }
+  uint64_t rows() const { return labels_->num_rows(); }
+
+  // Brings all vectors from scratch into memory. While the result lasts, searches fetch none. They take the
+  // pages of `left`, which is another stripe's or null, since fresh pages cost more than reading does.
+  struct Values;
+  std::shared_ptr<const Values> LoadValues(std::shared_ptr<const Values> left, Pool& pool) const;
+  void PrefetchValues() const;
 
   // The best rows of this stripe for each query, without those below its floor. A stripe of codes needs
   // `fetch`.
@@ -70,6 +78,7 @@ class Stripe {
 
  private:
   std::span<const uint64_t> positions() const;
+  SpareCopy::View Lend(size_t slot) const;
   void IndexCarriedColumns(const std::vector<Batch>& loaded, Pool& pool);
   // Calls back with each slot that has some of these rows, which rise, and their numbers in that slot.
   void ForEachSlot(std::span<const uint32_t> rows,
@@ -83,7 +92,9 @@ class Stripe {
   uint64_t fingerprint_;
   Columns columns_;
   std::vector<HeldRows> slots_;
-  Batch labels_;  // The position and the id of each row.
+  mutable std::mutex mutex_;
+  mutable std::weak_ptr<const Values> values_;  // The mutex guards it.
+  Batch labels_;                                // The position and the id of each row.
   Ids ids_;
   std::vector<uint32_t> list_of_row_;
   std::vector<Twin> twins_;  // By row, if they spill.

@@ -46,6 +46,13 @@ void Vectors::FetchWith(Fetch fetch, Lend lend) {
   pieces_.clear();
 }
 
+bool Vectors::must_fetch() const {
+  if (is_in_memory()) return false;
+  Borrower borrower(*this);
+  return std::any_of(starts_.begin() + 1, starts_.end(),
+                     [&](uint32_t end) { return borrower[end - 1] == nullptr; });
+}
+
 const void* Vectors::Borrower::operator[](uint32_t row) {
   const uint32_t piece = vectors_.PieceOf(row);
   if (!loans_[piece]) loans_[piece] = vectors_.lend_ ? vectors_.lend_(piece) : nullptr;

@@ -38,6 +38,8 @@ class Vectors {
   // Lets go of the pieces. From then on only Copy and a Borrower give any values.
   void FetchWith(Fetch fetch, Lend lend = nullptr);
   bool is_in_memory() const { return !fetch_; }
+  // Whether, at this moment, some rows are neither in memory nor to be borrowed.
+  bool must_fetch() const;
   // The rows must rise.
   Sample Copy(std::span<const uint32_t> rows) const;
 

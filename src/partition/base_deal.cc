@@ -8,6 +8,7 @@
 #include "base/arithmetic.h"
 #include "base/choices.h"
 #include "exchange/even_bytes.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -29,12 +30,8 @@ constexpr double kUndercounted = 3;
 constexpr double kPairsPerVisit = 30'000;
 // So many sampled visits say as much about a stripe as the counts do.
 constexpr double kVisitsWorthTheCounts = 30;
-
-StoredDeal DealBy(const Layout& layout, const ListCounts& counts) {
-  return WithEvenBytes(
-      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
-      counts, kLargestStripeDealt);
-}
+// Rules for a recall of 0.95 had limits from 0.8 to 3.5. The loads' shares hardly depend on it.
+constexpr double kUsualLimit = 2;
 
 std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
   const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
@@ -58,6 +55,18 @@ uint32_t EarlyChunks(const Plan& plan) {
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 
+StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts, const Deal* early) {
+  // Each pass is to keep its own region of the lists.
+  if (early != nullptr && RegionsOf(layout) == 1) {
+    const auto mended =
+        Deal(Deal::Recount(early->stored(), counts)).Mended(static_cast<double>(layout.most_stripe_rows()));
+    if (mended && BytesOfLargestPart(*mended, counts) <= kLargestStripe) return *mended;
+  }
+  return WithEvenBytes(
+      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
+      counts, kLargestStripeDealt);
+}
+
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts) {
   const auto& sampled = findings.lists().sampled_rows();
   const double all_sampled = std::reduce(sampled.begin(), sampled.end(), 1.0);
@@ -70,23 +79,27 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
     ++list;
   }
   const Layout& layout = plan.layout();
-  return missed * layout.stripes() * layout.passes() < 1 ? DealBy(layout, first_counts) : StoredDeal();
+  if (missed * layout.stripes() * layout.passes() >= 1) return {};
+  StoredDeal deal = DealByCounts(layout, first_counts);
+  deal.clear_checksum_of_list();
+  // A list that these chunks lack may still have rows.
+  deal.mutable_rows_of_list()->resize(std::max(sampled.size(), deal.rows_of_list_size()), 0);
+  const double scale = static_cast<double>(plan.chunks_size()) / std::max(EarlyChunks(plan), 1U);
+  for (uint64_t& rows : *deal.mutable_rows_of_list())
+    rows = std::max<uint64_t>(1, static_cast<double>(rows) * scale);
+  return deal;
 }
 
-StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCounts& counts) {
-  if (findings.early_deal) {
-    StoredDeal kept = Deal::Recount(findings.early_deal->stored(), counts);
-    if (std::ranges::max(Deal(kept).RowsOfParts()) <= static_cast<double>(plan.layout().most_stripe_rows()) &&
-        BytesOfLargestPart(kept, counts) <= kLargestStripe)
-      return kept;
-  }
-  return DealBy(plan.layout(), counts);
+bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallies) {
+  const std::vector<uint64_t> bytes = deal.SumsOfParts(tallies.bytes);
+  return std::ranges::max(deal.SumsOfParts(tallies.rows)) <= layout.most_stripe_rows() &&
+         static_cast<double>(std::ranges::max(bytes) * bytes.size()) <=
+             kLargestStripe * std::reduce(bytes.begin(), bytes.end(), 0.0);
 }
 
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes) {
-  return AsMultiplesOfMean(base.RowsOfParts([&](uint32_t list) {
-    return static_cast<double>(queries.RowsOf(list)) * (probes.empty() ? 1 : probes[list]);
-  }));
+std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries) {
+  return AsMultiplesOfMean(
+      base.RowsOfParts([&](uint32_t list) { return static_cast<double>(queries.RowsOf(list)); }));
 }
 
 std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
@@ -120,6 +133,17 @@ std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
   for (size_t stripe = 0; stripe < loads.size(); ++stripe)
     loads[stripe] = std::lerp(loads[stripe], guessed[stripe] * seen_sum / guessed_sum, doubt(stripe));
   return AsMultiplesOfMean(loads);
+}
+
+ProbeRule LikelyRule(const Plan& plan, const Lists& lists) {
+  ProbeRule rule;
+  // Under dot, a limit has no usual scale.
+  if (plan.spec().nprobe() > 0 || MetricOf(plan.spec()) == Metric::kDot) {
+    rule.set_nprobe(std::ceil(ExpectedProbes(plan.spec(), lists.spreads_size(), lists.rivals())));
+  } else {
+    rule.mutable_limits()->resize(lists.spreads_size(), kUsualLimit);
+  }
+  return rule;
 }
 
 }  // namespace nearjoin

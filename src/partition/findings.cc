@@ -38,10 +38,6 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
       more.router = std::make_shared<const ivf::Router>(lists(), MetricOf(plan.spec()),
                                                         more.probing->rule().spread_weight());
     }
-  } else if (kind == Step::TALLY_BASE) {
-    ListCounts tallies;
-    tallies.AddBatch(*UnsealBatch(std::string(BytesIn(*found)), /*identity=*/0));
-    more.base_deal = std::make_shared<const Deal>(base_deal->stored(), std::move(tallies));
   } else if (kind == Step::DEAL_EARLY) {
     if (auto deal = Parse<StoredDeal>(found); deal.parts() > 0)
       more.early_deal = std::make_shared<const Deal>(std::move(deal));

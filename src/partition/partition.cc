@@ -16,6 +16,12 @@ uint64_t FactorOfLists(const Plan& plan, const Findings& findings) {
                                                                          : 1;
 }
 
+// Queries seek a list only where the deal has it.
+void RequireOwnLists(const Deal& deal, uint32_t stripe, const ListCounts& found, std::string_view expected) {
+  for (uint32_t list = 0; list < found.rows.size(); ++list)
+    Require(found.rows[list] == 0 || std::ranges::binary_search(deal.PartsOf(list), stripe), expected);
+}
+
 // Holders read whole chunks.
 class OfChunks : public Partition {
  public:
@@ -59,19 +65,19 @@ class ByLists final : public Partition {
  public:
   ByLists(const Plan& plan, const Findings& findings, std::shared_ptr<const Deal> deal)
       : deal_(std::move(deal)) {
-    std::vector<uint64_t> each = deal_->FingerprintsOfParts();
+    const StoredDeal& stored = deal_->stored();
+    std::vector<uint64_t> each(stored.fingerprint_of_part().begin(), stored.fingerprint_of_part().end());
     for (uint64_t& fingerprint : each) fingerprint *= FactorOfLists(plan, findings);
-    const auto& rows = deal_->stored().rows_of_list();
-    const auto& checksums = deal_->stored().checksum_of_list();
-    const ListCounts read{{rows.begin(), rows.end()}, {checksums.begin(), checksums.end()}};
-    Describe(plan, std::move(each), FingerprintOfStripe(plan, findings, read, {}),
-             std::reduce(rows.begin(), rows.end()) / (findings.spiller ? 2 : 1));
+    Describe(plan, std::move(each), stored.fingerprint() * FactorOfLists(plan, findings),
+             stored.rows() / (findings.spiller ? 2 : 1));
   }
 
   std::span<const uint32_t> ChunksOf(uint32_t /*stripe*/) const override { return {}; }
 
   void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
-    Require(deal_->IsComplete(stripe, found), "a stripe to have the rows of every chunk once");
+    RequireOwnLists(*deal_, stripe, found, "a stripe to hold only its own lists");
+    Require(found.Fingerprint() == deal_->stored().fingerprint_of_part().at(static_cast<int>(stripe)),
+            "a stripe to have the rows of every chunk once");
   }
 
   const Deal* deal() const override { return deal_.get(); }
@@ -97,10 +103,7 @@ class ByRuns final : public OfChunks {
   }
 
   void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
-    for (uint32_t list = 0; list < found.rows.size(); ++list) {
-      Require(found.rows[list] == 0 || std::ranges::binary_search(deal_->PartsOf(list), stripe),
-              "an index's files to hold only the lists of their runs");
-    }
+    RequireOwnLists(*deal_, stripe, found, "an index's files to hold only the lists of their runs");
   }
 
   const Deal* deal() const override { return deal_.get(); }
@@ -126,9 +129,7 @@ uint64_t Partition::RequireWhole() const {
 
 uint64_t FingerprintOfStripe(const Plan& plan, const Findings& findings, const ListCounts& counts,
                              std::span<const uint32_t> chunks) {
-  uint64_t sum = 0;
-  for (uint32_t list = 0; StripesAreGathered(plan) && list < counts.rows.size(); ++list)
-    sum += FingerprintOfRows(list, counts.Of(list));
+  uint64_t sum = StripesAreGathered(plan) ? counts.Fingerprint() : 0;
   for (const uint32_t chunk : chunks) {
     const RowRange& range = plan.chunks(static_cast<int>(chunk));
     sum += Hash(range.first() + range.count()) - Hash(range.first());

@@ -50,7 +50,6 @@ inline bool StripesUseLists(const Plan& plan) { return plan.has_approx() || plan
 
 // The step whose finding stripes need before they can be built, if any.
 inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
-  if (const auto tally = FindStep(plan, Step::TALLY_BASE)) return tally;
   if (plan.layout().exchanges_base()) return FindStep(plan, Step::DEAL_BASE);
   return StripesUseLists(plan) ? FindStep(plan, Step::TRAIN) : std::nullopt;
 }
@@ -81,7 +80,7 @@ inline bool StripesAreRuns(const Plan& plan) {
 inline std::optional<uint32_t> FindingToLoad(const Plan& plan) {
   if (StripesAreRuns(plan)) return FindStep(plan, Step::TRAIN);
   if (const auto early = FindStep(plan, Step::DEAL_EARLY)) return early;
-  return plan.layout().exchanges_base() ? FindStep(plan, Step::DEAL_BASE) : FindingForStripes(plan);
+  return FindingForStripes(plan);
 }
 
 // Whether holders gather their stripes from the workers that read the base.

@@ -19,6 +19,9 @@ constexpr double kSeldomUsedBytes = kProcessBytes / 4.0;
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
 constexpr uint32_t kMostSpansOfKeptBlock = 8;
 constexpr double kMostSpareBlocks = 16;
+constexpr uint64_t kMostOpenBlocks = 64;
+constexpr double kFewestWaitingProbes = 64;  // The sample may call for more than were expected.
+constexpr double kSpilledVisits = 16;
 constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
 // What the leader keeps of a block until the commit, and of each pass of it. Both are measured.
@@ -71,7 +74,16 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
       std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / (share ? 4.0 : 2.0) +
       layout.tiles_per_worker() + (go_everywhere ? 1.25 * layout.blocks_per_worker() : 0);
   const double sending = fleet.workers() > 1 ? parcels * span * shipped : 0;
-  return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
+  // A block that waits for elevators has its queries, their best rows, as many unmerged, and their lists. If
+  // rows spill, each visit has all those. While it is gathered, it has its queries twice.
+  const double lists =
+      std::max(shape.probes, kFewestWaitingProbes) * 16 +
+      (shape.may_spill ? 4 * shape.probes * std::min<double>(layout.stripes(), kSpilledVisits) : 0);
+  const double waiting = layout.block_rows() * (shipped + std::max(shipped, 3 * candidates + lists));
+  const uint32_t busy =
+      std::min(layout.blocks_per_worker(), layout.has_elevator() ? BusyBlocks(fleet) : UINT32_MAX);
+  return busy * owned + (layout.blocks_per_worker() - busy) * waiting + layout.tiles_per_worker() * tile +
+         sending;
 }
 
 // Without a cluster, the worker shares its process with the leader.
@@ -154,10 +166,7 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
     layout.set_blocks_per_worker(std::min(layout.blocks_per_worker(), 3U));
     if (shape.lists > 0 || shape.has_keys || 8 * search_bytes > working_bytes) layout.set_tiles_per_worker(1);
   }
-  // Some blocks have more excluded pairs or longer ids than others.
-  const uint64_t room = shape.excluded_pairs > 0 || shape.base_attribute_bytes > kIntegerIdBytes
-                            ? working_bytes / 4 * 3
-                            : working_bytes;
+  const uint64_t room = HasEvenBlocks(shape) ? working_bytes : working_bytes / 4 * 3;
   LeaveRoomForQueries(budget, room, layout);
   if (shape.like.earlier != nullptr) return KeepBlocks(budget, room, layout);
   const uint64_t most_rows = tuning.block_rows() > 0 ? kMaxSpanCandidates / neighbours : rows;
@@ -171,6 +180,22 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   // A range that is not sorted is cut into equal blocks, which a remainder would shrink.
   if (!layout.groups_queries()) layout.set_range_rows(std::max(layout.range_rows() / rows * rows, rows));
   return true;
+}
+
+bool HasEvenBlocks(const JobShape& shape) {
+  return shape.excluded_pairs == 0 && shape.base_attribute_bytes <= kIntegerIdBytes;
+}
+
+uint64_t SizeForElevator(const MemoryBudget& budget, uint64_t block_rows, uint64_t open_queries,
+                         Layout& layout) {
+  layout.set_has_elevator(true);
+  if (block_rows != layout.block_rows()) {
+    layout.set_tile_seconds(layout.tile_seconds() * static_cast<double>(block_rows) / layout.block_rows());
+    SetBlockRows(budget.shape, block_rows, layout);
+  }
+  layout.set_blocks_per_worker(std::max<uint64_t>(
+      layout.blocks_per_worker(), std::min(DivideUp(open_queries, block_rows), kMostOpenBlocks)));
+  return std::max(BlockBytes(budget, layout), budget.working_bytes) - budget.working_bytes;
 }
 
 uint64_t LackingBytes(const MemoryBudget& budget, const Layout& layout) {
@@ -218,7 +243,7 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   // Long ids and excluded pairs have the first claim to what is spare.
   Layout fuller = layout;
   fuller.set_blocks_per_worker(layout.blocks_per_worker() + 1);
-  if (shape.excluded_pairs == 0 && shape.base_attribute_bytes <= kIntegerIdBytes) {
+  if (HasEvenBlocks(shape)) {
     const double block = std::max<double>(1, BlockBytes(budget, fuller) - BlockBytes(budget, layout));
     bounds.set_spare_blocks(std::min(kMostSpareBlocks, spare / 2 / block));
   }

@@ -16,4 +16,11 @@ uint64_t PeakBytes(const MemoryBudget& budget, const Layout& layout, uint32_t wo
 // Shares out the memory that the layout leaves.
 Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout);
 
+// Otherwise some blocks have more excluded pairs or longer ids than others.
+bool HasEvenBlocks(const JobShape& shape);
+// Gives sized blocks an elevator, so many rows, and room for so many queries on each worker. Returns what
+// they then need beyond the working memory.
+uint64_t SizeForElevator(const MemoryBudget& budget, uint64_t block_rows, uint64_t open_queries,
+                         Layout& layout);
+
 }  // namespace nearjoin

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 #include "base/error.h"
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
@@ -76,6 +77,16 @@ constexpr double kSurroundingProbes = 8;
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
+// An elevator loads each stripe for its own queries, for the visitors, and for those that probe further.
+constexpr double kStopsPerStripe = 3;
+// Both are for each of a worker's rows. A crash loses the work on all open queries, and so many take about as
+// long as loading the base does. With so many neighbours, the elevator's loads hardly count any more.
+constexpr double kOpenQueriesPerRow = 0.1;
+constexpr double kOpenNeighboursPerRow = 2;
+constexpr double kPlentyOfRoom = 1.5;  // For stripes, over a worker's share.
+constexpr uint32_t kFewWorkers = 8;    // Among so few, a busy stripe needs no copy once some are lost.
+constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
+
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
 class Model {
@@ -98,10 +109,82 @@ class Model {
         Consider({.workers = workers, .exchanges_base = true, .values_on_scratch = values_on_scratch}, best);
       if (is_tuned || workers < kFewestWorkersToThin) break;
     }
-    return best;
+    // Only now, or its larger blocks would send a job to scratch that fits in memory.
+    return best ? std::optional(WithElevator(*best)) : best;
   }
 
  private:
+  // An elevator needs many open blocks, and gains from larger ones and from larger stripes. All three want
+  // the memory that the usual layout leaves, so this tries each mix. It returns the usual one if none pays.
+  Prediction WithElevator(const Prediction& usual) const {
+    const Layout& layout = usual.layout;
+    if (!layout.values_on_scratch() || !layout.exchanges_base() || layout.passes() > 1 || shape_.lists == 0)
+      return usual;
+    const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
+    const Arrangement arrangement{workers, layout.copies(), /*exchanges_base=*/true,
+                                  /*values_on_scratch=*/true};
+    const bool may_grow = HasEvenBlocks(shape_);
+    const double open_per_row = std::min(kOpenQueriesPerRow, kOpenNeighboursPerRow / shape_.neighbours());
+    const double most_open =
+        may_grow ? std::min<double>(shape_.queries, shape_.base_rows * open_per_row) / workers : 0;
+    const uint64_t most_rows =
+        tuning_.block_rows() > 0 || shape_.like.earlier != nullptr
+            ? 0
+            : std::min<uint64_t>({static_cast<uint64_t>(most_open / 4), kMostRidingRows,
+                                  kMaxSpanCandidates / shape_.neighbours()});
+    const bool keeps_stripes = !may_grow || tuning_.stripes() > 0 || shape_.like.passes > 0;
+    const uint32_t step = keeps_stripes ? layout.stripes() : kStripesOfLoneCopies * workers;
+    std::optional<Prediction> best;
+    for (uint32_t stripes = layout.stripes(); stripes > 0;
+         stripes = stripes > step ? RoundUp(stripes / 2, step) : 0) {
+      for (uint64_t rows = layout.block_rows(); rows == layout.block_rows() || rows <= most_rows;
+           rows += rows / 2 + 1) {
+        std::optional<Layout> fitted;
+        for (int tries = 0; !fitted && tries < 5; ++tries)
+          fitted = FitElevator(layout, arrangement, stripes, rows, most_open * std::pow(0.7, tries));
+        if (!fitted) break;
+        if (!PaysInPlan("elevator", LoadSeconds(*fitted, workers) < FetchSeconds(*fitted))) continue;
+        Prediction option = Priced(*std::move(fitted), workers);
+        if (!best || option.seconds() < best->seconds()) best = std::move(option);
+      }
+    }
+    return best.value_or(usual);
+  }
+
+  // The tables give way to the blocks. But they keep their room for repairs and for copies of busy stripes.
+  std::optional<Layout> FitElevator(const Layout& usual, const Arrangement& arrangement, uint32_t stripes,
+                                    uint64_t block_rows, uint64_t open_queries) const {
+    const auto room_of = [plenty =
+                              arrangement.workers > kFewWorkers ? kPlentyOfRoom : 1](const Layout& layout) {
+      return std::min(plenty, 1.0 * layout.max_stripes_per_worker() / layout.stripes_per_worker());
+    };
+    Tuning tuning = tuning_;
+    tuning.set_stripes(stripes);
+    MemoryBudget for_tables(shape_, fleet_, tuning);
+    for (uint64_t lent = 0;;) {
+      auto placed = PlaceTables(for_tables, arrangement);
+      if (!placed || placed->passes() > 1 || room_of(*placed) < room_of(usual) ||
+          !SizeBlocks(*placed, arrangement.workers))
+        return std::nullopt;
+      const uint64_t needed = SizeForElevator(memory_, block_rows, open_queries, *placed);
+      if (needed <= lent) return LackingBytes(memory_, *placed) == 0 ? placed : std::nullopt;
+      if (needed >= memory_.holding_bytes) return std::nullopt;
+      lent = needed;
+      for_tables.holding_bytes = memory_.holding_bytes - lent;
+    }
+  }
+
+  // These two are for one query: to fetch its values singly, and its share of an elevator's loads.
+  double FetchSeconds(const Layout& layout) const {
+    const double fetches = shape_.coded_bytes > 0 ? kFetchesPerNeighbour : layout.values_on_scratch() ? 1 : 0;
+    return fetches * shape_.neighbours() * Shuffle(layout) * kFetchedRow;
+  }
+  double LoadSeconds(const Layout& layout, uint32_t workers) const {
+    const double open = std::min<double>(
+        shape_.queries, static_cast<double>(workers) * layout.blocks_per_worker() * layout.block_rows());
+    return kStopsPerStripe * shape_.all_base_bytes() * kScratchPerByte / open;
+  }
+
   void Consider(Arrangement arrangement, std::optional<Prediction>& best) const {
     const uint32_t workers = arrangement.workers;
     const bool may_exchange = shape_.queries > 0 && shape_.base_rows > 0;
@@ -191,12 +274,11 @@ class Model {
         ivf::SievingPays(shape_.queries, shape_.k, shape_.base_rows, shape_.lists, shape_.probes))
       pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
     const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + shape_.lists * kPairsPerCentroid;
-    const double fetches = shape_.coded_bytes > 0 ? kFetchesPerNeighbour : layout.values_on_scratch() ? 1 : 0;
-    const double fetched = fetches * neighbours * Shuffle(layout);
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
         (layout.passes() - 1) * (shape_.query_bytes() + 2 * neighbours * kCarriedCandidateBytes);
-    return scan * 2 * shape_.dims / speeds_.core_ops + fetched * kFetchedRow +
+    return scan * 2 * shape_.dims / speeds_.core_ops +
+           (layout.has_elevator() ? LoadSeconds(layout, workers) : FetchSeconds(layout)) +
            carried * (workers > 1 ? kCarryPerByte : kLoneCarryPerByte) +
            (Visits(layout) + thinning * shape_.probes / 8) * shape_.dims * kVisitPerValue +
            ShippedPerQuery(layout, workers) * kShipPerByte +
@@ -367,10 +449,12 @@ class Model {
   }
 
   std::optional<Prediction> With(const Arrangement& arrangement) const {
-    const uint32_t workers = arrangement.workers;
     auto placed = Fit(arrangement);
-    if (!placed) return std::nullopt;
-    Prediction prediction{std::move(*placed)};
+    return placed ? std::optional(Priced(*std::move(placed), arrangement.workers)) : std::nullopt;
+  }
+
+  Prediction Priced(Layout fitted, uint32_t workers) const {
+    Prediction prediction{std::move(fitted)};
     Layout& layout = prediction.layout;
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
     layout.set_reads_per_fleet(FirstReadsOf(fleet_, layout));

@@ -37,7 +37,8 @@ Plan AboutRows(Plan plan) {
                   "query_bundles", "id_partitions", "exclusion_partitions"});
   Except(layout, {"blocks_per_worker", "span_rows", "tiles_per_worker", "tiles_per_block", "round_growth",
                   "part_bytes"});
-  Except(layout, {"queries_on_scratch", "exclusions_on_scratch", "base_on_scratch", "values_on_scratch"});
+  Except(layout, {"queries_on_scratch", "exclusions_on_scratch", "base_on_scratch", "values_on_scratch",
+                  "has_elevator"});
   // The ranges that were cut by these count in their place.
   Except(layout, {"chunk_rows", "range_rows", "exclusion_range_rows"});
   return plan;

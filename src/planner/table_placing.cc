@@ -33,8 +33,6 @@ constexpr double kMovingShare = 1.0 / 6;
 constexpr double kCopiesWhileMoving = 3;
 // A stripe's values are all in memory while it is built.
 constexpr double kBuildingShare = 1.0 / 8;
-// With so many stripes each, the workers still have equal shares once a quarter of them are lost.
-constexpr uint32_t kStripesOfLoneCopies = 3;
 // Covers the pages' headers, the counts, and spare products of tasks that ran twice.
 constexpr double kScratchOverhead = 9.0 / 8;
 // The checksums, and where the pages are.

@@ -7,6 +7,9 @@
 
 namespace nearjoin {
 
+// With so many stripes each, the workers still have equal shares once a quarter of them are lost.
+inline constexpr uint32_t kStripesOfLoneCopies = 3;
+
 // The choices from which the rest of a layout follows.
 struct Arrangement {
   uint32_t workers = 1;

@@ -26,4 +26,9 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
   return needs == nullptr || in_plan.known() ? std::vector<Need>() : needs(in_plan);
 }
 
+std::vector<Need> Needs::After(const Task& task, const Findings& findings,
+                               const std::vector<Batch>& inputs) const {
+  return KindAt(plan_, task.step()).further_needs({plan_, *this, task, findings}, inputs);
+}
+
 }  // namespace nearjoin

@@ -21,6 +21,8 @@ class Needs {
 
   // A block needs nothing if it has nothing to do in its pass, and then leaves no product.
   std::vector<Need> Of(const Task& task, const Findings& findings) const;
+  // See StepKind::further_needs, which the task's kind must have.
+  std::vector<Need> After(const Task& task, const Findings& findings, const std::vector<Batch>& inputs) const;
   const BlockQueries& queries() const { return queries_; }
 
  private:

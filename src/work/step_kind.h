@@ -20,6 +20,8 @@ struct StepKind {
   std::vector<Need> (*needs)(const TaskInPlan&) = nullptr;
   // It gets the rows of those needs. Null if another layer runs the task.
   Yield (*run)(const TaskRun&) = nullptr;
+  // What else it takes, given the rows of all its needs so far. It runs once that is nothing.
+  std::vector<Need> (*further_needs)(const TaskInPlan&, const std::vector<Batch>&) = nullptr;
 
   // A task is a block of queries, which its owner takes to the stripes. Many workers compute for it.
   bool is_block = false;

@@ -3,10 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "exchange/even_bytes.h"
-#include "exchange/product.h"
+#include "exchange/tallies.h"
 
 namespace nearjoin {
 namespace {
@@ -25,16 +26,23 @@ ListCounts CountsOf(std::span<const uint64_t> keys) {
   return counts;
 }
 
-Deal Tallied(const StoredDeal& stored, std::vector<uint64_t> keys) {
-  ListCounts tallies;
-  tallies.AddBatch(*KeyedRows(ToBatch({ToArray(std::move(keys))})).Select(Deal(stored).SelectPieces()));
-  return Deal(stored, tallies);
+Product ChunkOf(std::span<const uint64_t> keys, const ListCounts& counts) {
+  return {{Selection::ROWS, KeyedRows(ToBatch({ToArray(std::vector(keys.begin(), keys.end()))}))},
+          {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
 }
 
-bool IsComplete(const Deal& deal, uint32_t part, std::span<const uint64_t> keys) {
-  ListCounts found;
-  found.AddKeys(keys);
-  return deal.IsComplete(part, found);
+// From two chunks, one of which has its tallies ready.
+Deal Tallied(const StoredDeal& stored, std::span<const uint64_t> keys) {
+  const Selection runs = Deal(stored).SelectRuns(Selection::EARLY_TALLIES);
+  const auto first = keys.first(keys.size() / 2);
+  const auto rest = keys.subspan(first.size());
+  std::vector chunks{ChunkOf(first, CountsOf(first)), ChunkOf(rest, CountsOf(rest))};
+  chunks[0] = {{runs.table(), KeyedRows(TallyRanges(std::span(chunks).first(1), runs))}};
+  return Deal(Deal(stored).Tallied(ListCounts::In(TallyRanges(chunks, runs))));
+}
+
+bool IsComplete(const Deal& deal, int part, std::span<const uint64_t> keys) {
+  return CountsOf(keys).Fingerprint() == deal.stored().fingerprint_of_part(part);
 }
 
 TEST(LightestFirst, GivesEachItemToThePartWithTheLeast) {
@@ -97,11 +105,37 @@ TEST(Deal, IsEvenAndGivesEachKeyToOnePart) {
         dealt.push_back(key);
       }
     }
+    EXPECT_EQ(deal.stored().fingerprint(), CountsOf(keys).Fingerprint());
     std::vector<uint64_t> all = keys;
     std::ranges::sort(all);
     std::ranges::sort(dealt);
     EXPECT_EQ(dealt, all);
   }
+}
+
+TEST(Deal, IsMendedByMovingKeysOfOnlyTheLargestAndSmallestParts) {
+  int mended_ones = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    ListCounts counts = CountsOf(SkewedKeys(random, 10'000));
+    const uint32_t parts = 1 + random() % 100;
+    const StoredDeal early = Deal::Make(counts, parts, 1 + random() % 3);
+    for (int topic = 0; topic < 3; ++topic) counts.Add(random() % 700, random() % 400, 0);
+    const Deal before(Deal::Recount(early, counts));
+    const double most = 1.125 * std::reduce(counts.rows.begin(), counts.rows.end(), 0.0) / parts;
+    const auto mended = before.Mended(most);
+    if (!mended) continue;
+    const Deal after(*mended);
+    EXPECT_LE(std::ranges::max(after.RowsOfParts()), most);
+    uint32_t changed = 0;
+    for (uint32_t part = 0; part < parts; ++part)
+      changed += before.SelectPart(part).SerializeAsString() != after.SelectPart(part).SerializeAsString();
+    EXPECT_LE(2 * changed, parts);
+    EXPECT_EQ(changed > 0, std::ranges::max(before.RowsOfParts()) > most);
+    mended_ones += changed > 0 ? 1 : 0;
+  }
+  EXPECT_GT(mended_ones, 50);
 }
 
 TEST(Deal, CoversEveryKeyWithFewerRowsThanParts) {
@@ -123,13 +157,14 @@ TEST(Deal, CoversEveryKeyWithFewerRowsThanParts) {
 
 TEST(Deal, NoticesARowThatIsMissingRepeatedSwappedOrForeign) {
   const std::vector keys{ListKey(0, 0), ListKey(0, 1), ListKey(1, 2), ListKey(1, 3)};
-  const Deal deal(Deal::Make(CountsOf(keys), 2, 1));
+  const Deal deal = Tallied(Deal::Make(CountsOf(keys), 2, 1), keys);
   const auto is_complete = [&](const std::vector<uint64_t>& found) { return IsComplete(deal, 0, found); };
   EXPECT_TRUE(is_complete({keys[1], keys[0]}));
   EXPECT_FALSE(is_complete({keys[0]}));
   EXPECT_FALSE(is_complete({keys[0], keys[1], keys[1]}));
   EXPECT_FALSE(is_complete({keys[0], keys[0]}));
   EXPECT_FALSE(is_complete({keys[0], keys[1], keys[2]}));
+  EXPECT_FALSE(is_complete({keys[0], ListKey(1, 1)}));
 }
 
 TEST(Deal, NoticesWhatIsWrongWithAPieceOfASplitList) {
@@ -144,11 +179,23 @@ TEST(Deal, NoticesWhatIsWrongWithAPieceOfASplitList) {
   EXPECT_FALSE(IsComplete(deal, 1, keys));
   EXPECT_FALSE(IsComplete(deal, 1, {}));
 
-  // A row that the tally missed as well is still missing from its list.
-  std::erase(keys, own.back());
-  EXPECT_FALSE(IsComplete(Tallied(stored, keys), 1, std::span(own).first(own.size() - 1)));
+  // A row that the tally would miss as well is still missing from its list.
+  const Product short_of_one = ChunkOf(std::span(keys).subspan(1), CountsOf(keys));
+  EXPECT_THROW(TallyRanges({&short_of_one, 1}, deal.SelectRuns(Selection::TALLIES)), Error);
   own.back() = own.front();
   EXPECT_FALSE(IsComplete(deal, 1, own));
+}
+
+TEST(Tallies, ShareTheBytesOfASplitListByItsRows) {
+  const std::vector<uint64_t> keys{1, 2, 9, uint64_t{1} << 32};
+  ListCounts counts = CountsOf(keys);
+  counts.bytes = {300, 7};
+  const Product chunk = ChunkOf(keys, counts);
+  Selection ranges = SelectRange(Selection::TALLIES, 0, 4);
+  ranges.MergeFrom(SelectRange(Selection::TALLIES, 5));
+  const auto tallies = ListCounts::In(TallyRanges({&chunk, 1}, ranges));
+  EXPECT_EQ(tallies.rows, (std::vector<uint64_t>{2, 2}));
+  EXPECT_EQ(tallies.bytes, (std::vector<uint64_t>{200, 107}));
 }
 
 }  // namespace

@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "ivf/data.h"
+
 namespace nearjoin {
 namespace {
 
@@ -24,9 +28,8 @@ class BaseDeal : public testing::Test {
     findings_.trained = trained;
   }
 
-  Deal DealAfterEvenStart(const std::vector<uint64_t>& rows) {
-    findings_.early_deal = std::make_shared<Deal>(DealEarly(plan_, findings_, CountsOf({20, 20, 20, 20})));
-    return Deal(DealFinally(plan_, findings_, CountsOf(rows)));
+  bool FitsAfterEvenStart(const ListCounts& tallies) {
+    return StripesFit(plan_.layout(), Deal(DealEarly(plan_, findings_, CountsOf({20, 20, 20, 20}))), tallies);
   }
 
   Plan plan_;
@@ -58,15 +61,21 @@ TEST_F(BaseDeal, TheSameChunksAreDealtAlikeHoweverLargeTheyMightHaveBeen) {
 }
 
 TEST_F(BaseDeal, EarlyCutsStandWhileEveryStripeFits) {
-  const Deal deal = DealAfterEvenStart({300, 200, 100, 100});
-  EXPECT_EQ(deal.NameOfCuts(), findings_.early_deal->NameOfCuts());
-  EXPECT_THAT(deal.RowsOfParts(), ElementsAre(500, 200));
+  EXPECT_TRUE(FitsAfterEvenStart(CountsOf({500, 200})));
+  EXPECT_TRUE(FitsAfterEvenStart({.rows = {300, 300}, .bytes = {9000, 7000}}));
 }
 
-TEST_F(BaseDeal, AnOverfullStripeIsCutAgain) {
-  const Deal deal = DealAfterEvenStart({400, 200, 100, 100});
-  EXPECT_NE(deal.NameOfCuts(), findings_.early_deal->NameOfCuts());
-  EXPECT_THAT(deal.RowsOfParts(), ElementsAre(400, 400));
+TEST_F(BaseDeal, AStripeWithTooManyRowsOrBytesIsCutAgain) {
+  EXPECT_FALSE(FitsAfterEvenStart(CountsOf({501, 200})));
+  EXPECT_FALSE(FitsAfterEvenStart({.rows = {300, 300}, .bytes = {9100, 7000}}));
+  EXPECT_THAT(Deal(DealByCounts(plan_.layout(), CountsOf({400, 200, 100, 100}))).RowsOfParts(),
+              ElementsAre(400, 400));
+}
+
+TEST_F(BaseDeal, AListThatTheFirstChunksLackStillHasAStripe) {
+  plan_.mutable_layout()->set_stripes(1);
+  const Deal deal(DealEarly(plan_, findings_, CountsOf({40, 0, 40})));
+  for (const uint32_t list : {1, 3}) EXPECT_THAT(deal.PartsOf(list), ElementsAre(0));
 }
 
 TEST_F(BaseDeal, FirstChunksThatAreUnlikeTheSampleAreNotTrusted) {
@@ -87,6 +96,27 @@ TEST(StripeLoads, FollowTheQueriesAndThenTheirProbes) {
   for (int query = 0; query < 10'000; ++query) probes.Append(std::vector<uint32_t>{0, 1});
   const auto probes_from = [&](size_t query) { return query == 0 ? probes : Ragged<uint32_t>(); };
   EXPECT_THAT(LoadsByProbes(base, queries, probes_from), ElementsAre(FloatNear(1, 0.01), FloatNear(1, 0.01)));
+}
+
+TEST(StripeLoads, QueriesInALargeClusterAreExpectedToProbeMore) {
+  constexpr uint32_t kDims = 128;
+  constexpr size_t kRows = 16384;
+  std::mt19937_64 random(0);
+  std::normal_distribution<float> noise;
+  // Every other row is in the first cluster, and the rest are in 32 small ones.
+  std::vector<float> values(kRows * kDims);
+  for (size_t row = 0; row < kRows; ++row) {
+    for (uint32_t dim = 0; dim < kDims; ++dim) values[row * kDims + dim] = noise(random);
+    values[row * kDims + (row % 2 == 0 ? 0 : 1 + row / 2 % 32)] += 100;
+  }
+  Pool pool;
+  const Matrix rows{values.data(), kRows, kDims, false};
+  const Lists lists = ivf::TrainOnAll(rows, 64, 64, Metric::kL2, pool);
+
+  const ProbeRule rule = LikelyRule(Plan(), lists);
+  const auto probes = ivf::Router(lists, Metric::kL2, 0).Probe(rows.Slice(0, 2), rule, pool).lists;
+  EXPECT_GT(probes[0].size(), 4 * probes[1].size());
+  EXPECT_GE(probes[1].size(), 1);
 }
 
 }  // namespace

@@ -63,6 +63,64 @@ TEST(CostModel, EveryLayoutFitsItsMemoryAndItsCounters) {
   EXPECT_GT(fitting, 1000);
 }
 
+JobShape ProbingShape(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t k) {
+  const auto lists = static_cast<uint32_t>(1 + base_rows / 28'000);
+  return {.queries = queries,
+          .base_rows = base_rows,
+          .dims = dims,
+          .k = k,
+          .lists = lists,
+          .probes = std::min(46.0, 1.0 * lists),
+          .may_sieve = true};
+}
+
+TEST(CostModel, AnElevatorAndItsOpenBlocksFitTheMemory) {
+  std::mt19937 random(0);
+  const auto up_to = [&](double most) {
+    return static_cast<uint32_t>(std::pow(most, std::uniform_real_distribution()(random)));
+  };
+  int elevators = 0;
+  for (int trial = 0; trial < 600; ++trial) {
+    SCOPED_TRACE(trial);
+    const uint32_t workers = up_to(600);
+    const Fleet fleet = FleetOf(workers, up_to(16), uint64_t{1024} * up_to(32));
+    const uint32_t dims = 64 * up_to(16);
+    const uint64_t rows = fleet.memory_bytes() * workers / dims / (3 + up_to(4));
+    const auto prediction = PredictIfFits(ProbingShape(rows / up_to(100), rows, dims, up_to(200)), fleet, {},
+                                          {}, /*is_warm=*/false);
+    if (!prediction || !prediction->layout.has_elevator()) continue;
+    ++elevators;
+    const Layout& layout = prediction->layout;
+    ASSERT_TRUE(layout.values_on_scratch());
+    ASSERT_LE(prediction->memory_bytes, fleet.memory_bytes());
+    ASSERT_GE(Survivors(workers) * layout.max_stripes_per_worker(), layout.stripes());
+  }
+  EXPECT_GT(elevators, 30);
+}
+
+TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
+  const Fleet fleet = FleetOf(600, 1, 4096);
+  JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
+  const Layout layout = Predict(shape, fleet, {}).layout;
+  EXPECT_TRUE(layout.has_elevator());
+  EXPECT_GE(layout.blocks_per_worker() * layout.block_rows(), shape.queries / fleet.workers() / 2);
+  // Busy stripes can still get copies once a quarter of the workers are lost.
+  EXPECT_GT(Survivors(fleet.workers()) * layout.max_stripes_per_worker(), layout.stripes());
+
+  EXPECT_FALSE(Predict(ProbingShape(1'000'000, shape.base_rows, 256, 20), fleet, {}).layout.has_elevator());
+  shape.lists = 0;
+  EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
+}
+
+TEST(CostModel, NoJobThatFitsInMemoryGoesToScratchForAnElevator) {
+  JobSpec spec;
+  spec.set_k(20);
+  spec.set_approx(true);
+  spec.set_recall(0.95);
+  const Explanation explained = ExplainSizes(spec, 350'000, 2'048'000, 384, FleetOf(4, 1, 3500), {});
+  EXPECT_FALSE(explained.prediction.layout.values_on_scratch());
+}
+
 TEST(CostModel, ABaseLargerThanMemoryIsSweptInPasses) {
   const JobShape shape{.queries = 10'000, .base_rows = 20'000'000, .dims = 64, .k = 20};
   EXPECT_EQ(Predict(shape, FleetOf(1, 4, 64 << 10), {}).layout.passes(), 1);

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/arithmetic.h"
-#include "exchange/batches.h"
+#include "exchange/product.h"
 #include "partition/base_sample.h"
 #include "planner/cost_model.h"
 #include "planner/step_list.h"
@@ -115,7 +115,7 @@ double StandIn::AnswerBytes(const Question& question, double tiny_rows, double t
   if (!question.has_products()) return tiny_bytes;
   const Selection::Table table = question.products().selection().table();
   if (table == Selection::COUNTS) return tiny_rows * list_ratio_ * kListCountBytes;
-  if (table == Selection::TALLIES) return tiny_rows * kListCountBytes;
+  if (AreTallies(table)) return tiny_rows * kListCountBytes;
   if (table == Selection::IDS) return tiny_rows * query_ratio_ * kHashedIdBytes;
   const Step::Kind kind = kinds_.at(question.products().step());
   return tiny_rows * kRowBytes *

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "exchange/tallies.h"
 #include "plan/steps.h"
 #include "support/memory_disk.h"
 #include "support/memory_store.h"
@@ -66,8 +67,11 @@ TEST_F(SavedWork, PartsOfTwoDealsDoNotBalance) {
 TEST_F(SavedWork, AWaypointIsFoundOnlyWithTheSameRowsInEachStripe) {
   plan_.mutable_layout()->set_exchanges_base(true);
   const auto url_with = [&](uint32_t runs) {
-    const Findings findings{.base_deal =
-                                std::make_shared<Deal>(Deal::Make({{5, 5, 5, 5}, {1, 2, 3, 4}}, 2, runs))};
+    const ListCounts counts{{5, 5, 5, 5}, {1, 2, 3, 4}};
+    const Deal deal(Deal::Make(counts, 2, runs));
+    const Product chunk{{Selection::COUNTS, KeyedRows(counts.ToBatch())}};
+    const auto tallies = ListCounts::In(TallyRanges({&chunk, 1}, deal.SelectRuns(Selection::TALLIES)));
+    const Findings findings{.base_deal = std::make_shared<Deal>(deal.Tallied(tallies))};
     return WaypointUrl(plan_, plan_.steps(1), *MakePartition(plan_, findings), queries_);
   };
   EXPECT_EQ(url_with(1), url_with(1));

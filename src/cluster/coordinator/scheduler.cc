@@ -492,7 +492,9 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_winds_down(MayLeave(worker));
   orders.set_store_permits(budget_.PermitsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
-  orders.set_loses_blocks(churn_.is_high());
+  // Blocks that wait for elevators seldom end before a draining worker must go.
+  orders.set_loses_blocks(churn_.is_high() ||
+                          (plan_.layout().has_elevator() && roster_.members().at(worker).latest.draining()));
   placement_->FillOrders(worker, orders);
 }
 

@@ -13,10 +13,15 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   co_await scope_.Expect(
       [&](const auto& go_on) { relay.When(context.work->needs().FindingToRun(id.step), scope_, go_on); });
   std::vector<Batch> inputs;
-  if (std::vector<Need> needs = context.work->needs().Of(task, relay.FindingsFor(step.kind()));
-      !needs.empty()) {
-    inputs = co_await scope_.Expect<std::vector<Batch>>(
-        [&](const auto& done) { gather_.emplace(context, std::move(needs), done); });
+  for (auto needs = context.work->needs().Of(task, relay.FindingsFor(step.kind())); !needs.empty();) {
+    const auto gathered = co_await scope_.Expect<std::vector<Batch>>(
+        [&](const auto& done) { gather_.emplace(context, std::exchange(needs, {}), done); });
+    inputs.insert(inputs.end(), gathered.begin(), gathered.end());
+    if (KindAt(context.plan(), id.step).further_needs == nullptr) break;
+    const auto further = [work = context.work, task, findings = relay.findings(), inputs] {
+      return work->needs().After(task, findings, inputs);
+    };
+    needs = co_await scope_.Persist(further, context.OnError(id));
   }
 
   Yield yield;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plan/spec.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr uint32_t kFirstOffers = 2;
 constexpr double kSmallShare = 1.0 / 16;
 constexpr size_t kSmallTilesPerPlace = 16;
+// Fewer queries fetch their values at less cost than an offer and a claim have.
+constexpr size_t kFewestRiders = 64;
 constexpr double kOfferAgainSeconds = 1;
 constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
@@ -35,6 +38,10 @@ double ShareOfFullTile(const Layout& layout, size_t queries) {
   return std::min(1.0, static_cast<double>(queries) / std::min(layout.block_rows(), layout.span_rows()));
 }
 
+bool MayRide(const JobContext& context, TaskId block) {
+  return context.layout().has_elevator() && StepAt(context.plan(), block.step).kind() == Step::SCORE;
+}
+
 double Delivery::UsualSeconds() const {
   return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
 }
@@ -56,13 +63,21 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<cons
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
     const size_t queries = visits.back().party->SizeAmong(span->size());
-    const bool is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare;
+    const bool may_ride = MayRide(context_, task_) && visits.back().party->probes.size() > 0;
+    const bool is_small =
+        ShareOfFullTile(context_.layout(), queries) <= kSmallShare && !(may_ride && queries >= kFewestRiders);
+    const bool rides = may_ride && !is_small;
     std::erase_if(willing, [&](const Address& holder) {
       return !is_small || std::ranges::count(holders, holder) == 0 ||
              context_.peers.HasDeclinedLately(holder) || context_.peers.IsSilent(holder);
     });
     small_ones_ += is_small ? 1 : 0;
-    OpenVisit open{.visit = std::move(visits.back()), .queries = queries, .is_small = is_small};
+    riders_ += rides ? 1 : 0;
+    OpenVisit open{.visit = std::move(visits.back()),
+                   .queries = queries,
+                   .is_small = is_small,
+                   .rides = rides,
+                   .opened_at = context_.runtime.Now()};
     tiles.push_back(&*open_.emplace(context_.runtime.Random(), std::move(open)).first);
   }
   for (Entry* tile : tiles) {
@@ -81,7 +96,8 @@ void Delivery::Post() {
 }
 
 bool Delivery::HasRoom() const {
-  return open_.size() - small_ones_ + small_ones_ / kSmallTilesPerPlace < context_.layout().tiles_per_block();
+  return open_.size() - riders_ - small_ones_ + small_ones_ / kSmallTilesPerPlace <
+         context_.layout().tiles_per_block();
 }
 
 bool Delivery::HasUnsent() const {
@@ -123,6 +139,9 @@ void Delivery::Offer(uint64_t number, OpenVisit& open) {
   }
   const double patience = std::max(gives_head_start ? 0 : kOfferAgainSeconds, UsualSeconds());
   open.offer_again_at = now + patience * std::min(++open.rounds, 3U);
+  // Thousands wait for a whole round of an elevator, so their offers are repeated ever more seldom.
+  if (open.rides && open.sends == 0)
+    open.offer_again_at += std::max(context_.layout().stripe_seconds(), (now - open.opened_at) / 2);
 }
 
 void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except) {
@@ -211,6 +230,7 @@ void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {
 void Delivery::Close(const Address& holder, const TileResult& result, const Candidates& found) {
   OpenVisit open = std::move(open_.extract(result.visit()).mapped());
   if (open.is_small) --small_ones_;
+  if (open.rides) --riders_;
   if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end()) closed_sent_at_ = sent->second;
   closed_seconds_ += result.seconds();
   open.offered_at.merge(open.sent_at);

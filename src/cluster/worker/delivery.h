@@ -40,6 +40,9 @@ std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
 
+// Whether the block's tiles wait for their holders' elevators, if their queries probe.
+bool MayRide(const JobContext& context, TaskId block);
+
 class Delivery {
  public:
   Delivery(JobContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
@@ -72,6 +75,8 @@ class Delivery {
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
     bool is_small = false;
+    bool rides = false;  // It waits for an elevator, and takes none of the block's room.
+    double opened_at = 0;
     bool was_sketched = false;
     bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
@@ -109,7 +114,8 @@ class Delivery {
   std::shared_ptr<Packer> packer_;
   std::weak_ptr<arrow::RecordBatch> packed_queries_;
   SketchingOdds odds_;
-  size_t small_ones_ = 0;         // Of the open visits.
+  size_t small_ones_ = 0;  // Of the open visits.
+  size_t riders_ = 0;
   uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
   uint64_t tiles_redone_ = 0;
   Scope scope_;

@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace nearjoin {
+namespace {
+
+constexpr size_t kTalliesAtOnce = 4;
+
+}  // namespace
 
 Gather::Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done)
     : context_(context), on_done_(std::move(on_done)), scope_(context.runtime) {
@@ -25,6 +30,9 @@ void Gather::Add(size_t number, Batch piece, size_t products) {
     return inflows_.clear();
   }
   collection.pieces.push_back(std::move(piece));
+  // Each keeper's tallies are as large as the sum of all.
+  if (AreTallies(collection.table) && collection.pieces.size() == kTalliesAtOnce)
+    collection.pieces = {Combine(collection.pieces, collection.table, context_.work->pool())};
   missing_ -= products;
   if (missing_ == 0) Finish();
 }

@@ -18,6 +18,8 @@ constexpr double kRestSeconds = 0.5;
 constexpr double kLeastRoom = 1.0 / 64;
 // Claims keep the queue full, so small tiles that come unasked get this much room besides.
 constexpr double kUnaskedRoom = 2;
+constexpr double kRememberedPace = 0.8;  // After each tile. Visitors cost far less than queries at home.
+constexpr double kTrustedWaits = 3;      // A queue's forecast counts up to so many times its age.
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 // Long tiles hardly gain from sharing a parcel. Those that another holder could take sooner even lose.
@@ -88,6 +90,7 @@ void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
     Ticket ticket(owner, tiles.task(), key);
     if (running_.contains(ticket) || claimed_at_.contains(ticket)) continue;
     ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
+    ticket.rides = MayRide(context_, ticket.task) && loading_.relay.findings().router;
     ticket.offered_at = context_.runtime.Now();
     offers_.insert(ticket);
   }
@@ -127,34 +130,78 @@ bool Holder::TakesTiles() const {
          std::ranges::none_of(loaders_ | std::views::values, &Loader::is_building);
 }
 
+bool Holder::HasTilesOf(uint32_t stripe) const {
+  return std::ranges::count(claimed_at_ | std::views::keys, stripe, &Ticket::stripe) +
+             std::ranges::count(running_ | std::views::keys, stripe, &Ticket::stripe) >
+         0;
+}
+
+std::map<uint32_t, Elevator::Queue> Holder::Queues() const {
+  std::map<uint32_t, Elevator::Queue> queues;
+  for (const Ticket& offer : offers_) {
+    if (!offer.rides) continue;
+    Elevator::Queue& queue = queues[offer.stripe];
+    queue.queries += offer.queries;
+    queue.since = std::min(queue.since, offer.offered_at);
+  }
+  for (auto& [number, queue] : queues) {
+    queue.stripe = StripeAt(number);
+    queue.is_shared = context_.routes().HoldersOf(number).size() > 1;
+  }
+  std::erase_if(queues, [](const auto& queue) { return !queue.second.stripe; });
+  return queues;
+}
+
+double Holder::SecondsOfQueues() const {
+  if (ridden_queries_ == 0) return 0;
+  double queries = 0;
+  for (const auto& [number, queue] : Queues()) queries += static_cast<double>(queue.queries);
+  return queries * ridden_seconds_ / ridden_queries_;
+}
+
 void Holder::ClaimMore() {
+  elevator_.GiveWay();
   if (offers_.empty() || !TakesTiles()) return;
-  double room = RoomLeft();
   // Tiles that no other worker could score go first.
   for (const bool shared : {false, true}) {
-    const double most = std::min<double>((shared ? kLongestSharedParcelSeconds : kLongestParcelSeconds) /
-                                             laps_.Usual(context_.layout().tile_seconds()),
-                                         kMostTilesInParcel);
-    for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
-      std::vector<Ticket> parcel;
-      // This worker's own tiles cost no message, and each gets the latest floors.
-      const auto may_join = [&](const Ticket& first) {
-        return offer->task == first.task && offer->owner == first.owner && parcel.size() + 1 <= most &&
-               first.owner != context_.runtime.address();
-      };
-      for (; offer != offers_.end() && (parcel.empty() || may_join(parcel.front())); ++offer) {
-        if (offer->is_shared == shared && StripeAt(offer->stripe)) parcel.push_back(*offer);
-      }
-      if (parcel.empty()) break;
-      room -= ShareOutRoom(parcel);
-      if (room < 0) return;
-      Tell(&PeerMessage::mutable_claim, parcel);
-      for (const Ticket& ticket : parcel) {
-        claimed_at_[ticket] = context_.runtime.Now();
-        offers_.erase(ticket);
-      }
+    if (!Claim(shared, [&](const Ticket& offer) { return !offer.rides && offer.is_shared == shared; }))
+      return;
+  }
+  for (auto queues = Queues(); const auto stripe = elevator_.Steer(queues); queues.erase(*stripe)) {
+    if (!Claim(false, [&](const Ticket& offer) { return offer.rides && offer.stripe == stripe; })) return;
+  }
+}
+
+bool Holder::Claim(bool shared, const std::function<bool(const Ticket&)>& passes) {
+  double room = RoomLeft();
+  const double most = std::min<double>((shared ? kLongestSharedParcelSeconds : kLongestParcelSeconds) /
+                                           laps_.Usual(context_.layout().tile_seconds()),
+                                       kMostTilesInParcel);
+  for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
+    std::vector<Ticket> parcel;
+    // This worker's own tiles cost no message, and each gets the latest floors.
+    const auto may_join = [&](const Ticket& first) {
+      return offer->task == first.task && offer->owner == first.owner && parcel.size() + 1 <= most &&
+             first.owner != context_.runtime.address();
+    };
+    for (; offer != offers_.end() && (parcel.empty() || may_join(parcel.front())); ++offer) {
+      if (passes(*offer) && StripeAt(offer->stripe)) parcel.push_back(*offer);
+    }
+    if (parcel.empty()) break;
+    room -= ShareOutRoom(parcel);
+    if (room < 0) break;
+    Tell(&PeerMessage::mutable_claim, parcel);
+    for (const Ticket& ticket : parcel) {
+      claimed_at_[ticket] = context_.runtime.Now();
+      offers_.erase(ticket);
     }
   }
+  return room > 0;
+}
+
+void Holder::Rest(const Error& error) {
+  context_.troubles.Note(error);
+  resting_until_ = context_.runtime.Now() + kRestSeconds;
 }
 
 void Holder::Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel) {
@@ -176,6 +223,7 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
     if (const auto claim = claimed_at_.extract(ticket)) {
       waited = now - claim.mapped();
       ticket.queries = claim.key().queries;
+      ticket.rides = claim.key().rides;
     }
   }
   if (!is_unasked) claim_latency_.Add(waited);
@@ -232,8 +280,7 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
         },
         done,
         [this, done](const Error& error) {
-          context_.troubles.Note(error);
-          resting_until_ = context_.runtime.Now() + kRestSeconds;
+          Rest(error);
           done(std::nullopt);
         });
   });
@@ -254,6 +301,10 @@ Detached Holder::ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacke
     if (!outcome && *running_.at(tile.ticket)) declined.push_back(tile.ticket);
     if (!outcome) continue;
     if (ShareOfFullTile(context_.layout(), tile.ticket.queries) > 0.5) laps_.Add(seconds);
+    if (tile.ticket.rides) {
+      ridden_seconds_ = kRememberedPace * ridden_seconds_ + seconds;
+      ridden_queries_ = kRememberedPace * ridden_queries_ + tile.ticket.queries;
+    }
     context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
     context_.CountReads(outcome->fetched);
     outcome->result.set_seconds(static_cast<float>(seconds));
@@ -285,7 +336,7 @@ void Holder::Tick() {
 
 double Holder::IdleSeconds() const {
   const bool loading = std::ranges::any_of(loaders_, [](const auto& held) { return !held.second.stripe(); });
-  return loading || !running_.empty() ? 0 : context_.runtime.Now() - idle_since_;
+  return loading || elevator_.is_loading() || !running_.empty() ? 0 : context_.runtime.Now() - idle_since_;
 }
 
 void Holder::Describe(Heartbeat& heartbeat) const {
@@ -294,8 +345,11 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
+  // Tiles wait long for a sound elevator too. What tells a slow one is the work that it has left.
+  const double left = SecondsOfQueues() + context_.runtime.Now() - idle_since_;
   for (const Ticket& offer : offers_) {
-    const auto seconds = static_cast<float>(context_.runtime.Now() - std::max(offer.offered_at, built_at_));
+    const double waited = context_.runtime.Now() - std::max(offer.offered_at, built_at_);
+    const auto seconds = static_cast<float>(offer.rides ? std::min(kTrustedWaits * waited, left) : waited);
     if (seconds <= 1 || !StripeAt(offer.stripe)) continue;
     float& longest = (*heartbeat.mutable_waits())[offer.stripe];
     longest = std::max(longest, seconds);

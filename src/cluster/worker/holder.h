@@ -1,7 +1,8 @@
 // The side of a worker that holds stripes and scores tiles on them.
 //
 // Only offers queue here, and they are tiny. The holder claims the oldest block's tiles when it is about
-// to run out of work, so a slow holder takes little, and a tile travels with its latest floors.
+// to run out of work, so a slow holder takes little, and a tile travels with its latest floors. If the plan
+// has an elevator, the tiles of queries that probe are claimed stripe by stripe.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include <tuple>
 
 #include "cluster/worker/duty.h"
+#include "cluster/worker/elevator.h"
 #include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
 
@@ -58,6 +60,7 @@ class Holder : public Duty {
     Address owner;
     uint32_t queries;        // 0 if the key does not say.
     bool is_shared = false;  // Other workers hold its stripe too.
+    bool rides = false;      // It waits for the elevator.
     double offered_at = 0;
     double room = 0;  // Its share of what its parcel takes of the queue.
 
@@ -86,7 +89,14 @@ class Holder : public Duty {
   double ShareOutRoom(std::span<Ticket> parcel) const;
   double RoomLeft() const;
   bool TakesTiles() const;
+  bool HasTilesOf(uint32_t stripe) const;
+  std::map<uint32_t, Elevator::Queue> Queues() const;
+  // For all tiles that wait for the elevator, at the latest pace.
+  double SecondsOfQueues() const;
   void ClaimMore();
+  // Claims as many of the offers that pass as there is room for. Returns whether some room is left.
+  bool Claim(bool shared, const std::function<bool(const Ticket&)>& passes);
+  void Rest(const Error& error);
   void Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel);
   // One after another, so that a parcel needs the memory of one search.
   Detached ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker);
@@ -98,6 +108,16 @@ class Holder : public Duty {
   Loading loading_;
   Intake intake_{loading_};
   std::map<uint32_t, Loader> loaders_;
+  Elevator elevator_{context_,
+                     loading_.builds,
+                     {std::bind_front(&Holder::HasTilesOf, this),
+                      [this](double seconds) {
+                        if (running_.empty())
+                          busy_seconds_ += std::min(seconds, context_.runtime.Now() - idle_since_);
+                        idle_since_ = context_.runtime.Now();
+                        ClaimMore();
+                      },
+                      std::bind_front(&Holder::Rest, this)}};
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
@@ -111,6 +131,8 @@ class Holder : public Duty {
   double resting_until_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;
+  double ridden_seconds_ = 0;  // Of the latest tiles that waited for the elevator.
+  double ridden_queries_ = 0;
   double idle_share_ = 0;  // A moving average over ticks.
   Scope scope_{context_.runtime};
 };

@@ -9,6 +9,7 @@
 #include "cluster/worker/calls.h"
 #include "cluster/worker/store_gate.h"
 #include "cluster/worker/troubles.h"
+#include "cluster/worker/turnstile.h"
 #include "work/step_kind.h"
 #include "work/work.h"
 
@@ -29,6 +30,7 @@ struct JobContext {
   Peers peers;
   Calls calls;
   StoreGate store_gate;
+  Turnstile busy_blocks{runtime, SIZE_MAX};  // Those that are being opened, routed or merged.
   bool store_is_busy = false;
   bool loses_blocks = false;
 

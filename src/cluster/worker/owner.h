@@ -34,7 +34,13 @@ class Owner {
  private:
   template <typename Work>
   auto Compute(Work work) {
-    return scope_.Persist(std::move(work), context_.OnError(task_));
+    return scope_.Expect<decltype(work())>([&](const auto& done) {
+      context_.busy_blocks.Enter(scope_, [this, done, work = std::move(work)](Turnstile::Turn turn) {
+        scope_.Persist(
+            0, work, [done, turn = std::move(turn)](auto result) { done(std::move(result)); },
+            context_.OnError(task_));
+      });
+    });
   }
   // Gets all of `round_` answered, and returns the next.
   Future<Round> Travel();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "exchange/tallies.h"
 
 namespace nearjoin {
 namespace {
@@ -55,14 +56,21 @@ std::set<uint32_t> Shelf::TasksOf(uint32_t step) const {
 void Shelf::OnQuestion(const Caller& caller, const Question::Products& question) {
   std::vector<uint32_t> tasks;
   std::vector<KeyedRows> tables;
+  std::vector<Product> tallied;
+  const Selection::Table table = question.selection().table();
   for (const uint32_t task : question.tasks()) {
     const auto product = products_.find({question.step(), task});
     if (product == products_.end()) continue;
     if (!product->second) return void(waiting_.emplace_back(caller, question));
     tasks.push_back(task);
-    tables.push_back(TableOf(*product->second, question.selection().table()));
+    AreTallies(table) ? tallied.push_back(*product->second) : tables.push_back(product->second->at(table));
   }
-  if (tables.empty()) return;
+  if (tasks.empty()) return;
+  if (AreTallies(table)) {
+    return context_.calls.Give(caller, [tasks, tallied, ranges = question.selection()] {
+      return Reply{.rows = TallyRanges(tallied, ranges), .tasks = tasks};
+    });
+  }
   // An answer that crosses no network is best given whole, since pieces would be copied once more.
   const bool is_own = caller->first == context_.runtime.address();
   uint64_t most_bytes = is_own ? UINT64_MAX : kAnswerBytes;

@@ -13,7 +13,8 @@ constexpr double kBytesPerSecondAtRisk = 16 << 20;
 
 Future<> Trail::Look(const Step& step, const Span& span) {
   return scope_.Expect([&](const auto& go_on) {
-    if (context_.loses_blocks) return Read(step, span.queries(), go_on);
+    // With an elevator, all visits of a round open at once, and could then no longer be left out.
+    if (context_.loses_blocks || context_.layout().has_elevator()) return Read(step, span.queries(), go_on);
     // The timer must not hold on to the queries.
     scope_.After(kLateTaskSeconds, [this, &step, queries = std::weak_ptr(span.queries().batch)] {
       if (const Batch rows = queries.lock()) Read(step, {rows}, [] {});

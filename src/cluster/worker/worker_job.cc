@@ -99,6 +99,7 @@ Detached WorkerJob::Begin(Batch packed_plan) {
       MemoryClaim(MostBytesToOpen(work->plan())).lacking_bytes().value_or(0) > 0)
     kept_ = {};
   context_.work = std::move(work);
+  if (context_.layout().has_elevator()) context_.busy_blocks.SetWidth(BusyBlocks(context_.plan().fleet()));
   kept_.checked_run_id == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};

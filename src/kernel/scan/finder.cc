@@ -334,7 +334,8 @@ class Finder {
     }
     std::atomic<uint64_t> probed_pairs = 0;
 
-    const size_t most = shard_.base.is_in_memory() ? kMostSettled : kMostSettledByFetching;
+    const bool fetches = shard_.base.must_fetch();
+    const size_t most = fetches ? kMostSettledByFetching : kMostSettled;
     const size_t parts = std::min(queries.size(), RoundUp(DivideUp(queries.size(), most), pool_.width()));
     ShareOut(
         parts, pool_, [&] { return Collector(top_k_); },
@@ -348,7 +349,7 @@ class Finder {
                 collector.OfferUnfiltered(query, cell_map_.RowsOf(list));
             }
           }
-          if (!shard_.base.is_in_memory()) TightenWaiting(top_k_, some);
+          if (fetches) TightenWaiting(top_k_, some);
           collector.Settle(some);
           probed_pairs += pairs;
         });

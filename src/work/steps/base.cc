@@ -1,4 +1,5 @@
 // Reads the base of a join, and sorts it into lists.
+#include "exchange/tallies.h"
 #include "partition/base_deal.h"
 #include "work/steps/counting.h"
 
@@ -22,7 +23,13 @@ Yield ReadBase(const TaskRun& task) {
   Receipt receipt;
   const Rows rows = task.work.RowsOfChunk(task.index, task.room, receipt);
   return {std::move(receipt), [&work = task.work, rows](const Findings& findings) {
-            return WithCounts(work.Listed(rows, findings));
+            Product product = WithCounts(work.Listed(rows, findings));
+            // Made now, they spare the keeper a read of its disk once the last chunk has come.
+            if (findings.early_deal) {
+              const Selection runs = findings.early_deal->SelectRuns(Selection::EARLY_TALLIES);
+              product.emplace(runs.table(), TallyRanges({&product, 1}, runs));
+            }
+            return product;
           }};
 }
 

@@ -1,8 +1,7 @@
 // Answers a sample of an approximate join's queries exactly, and learns from that how far to probe.
 #include "join/query_sample.h"
-#include "partition/base_deal.h"
-#include "plan/spec.h"
 #include "work/steps/blocks.h"
+#include "work/steps/dealing.h"
 
 namespace nearjoin {
 namespace {
@@ -53,13 +52,7 @@ Yield ChooseProbes(const TaskRun& task) {
   *probing.mutable_recall() = recall;
   Receipt receipt = ReceiptOf(probing);
   if (probing.has_rule() && findings.base_deal && plan.fleet().workers() > 1) {
-    const ivf::Router router(findings.lists(), MetricOf(plan.spec()), probing.rule().spread_weight());
-    const auto probes_from = [&, sample = Rows{task.input()}.vectors()](size_t query) {
-      if (query == sample.rows) return Ragged<uint32_t>();
-      return router.Probe(sample.Slice(query, sample.rows - query), probing.rule(), pool, MostProbes(plan))
-          .lists;
-    };
-    const std::vector<float> loads = LoadsByProbes(*findings.base_deal, *findings.query_deal, probes_from);
+    const std::vector<float> loads = LoadsOfSample(task, *findings.base_deal, task.input(), probing.rule());
     receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
   }
   return YieldOf(probing, std::move(receipt));

@@ -1,5 +1,6 @@
 #include "work/steps/counting.h"
 
+#include "base/choices.h"
 #include "index/index_planner.h"
 
 namespace nearjoin {
@@ -24,13 +25,15 @@ void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool 
     source.add_after(*training);
   const uint64_t tasks = is_early ? KindAt(plan, reading).early_tasks(plan) : source.tasks();
   const uint64_t counts = std::min(rows, std::min<uint64_t>(plan.fleet().workers(), tasks) * ListsOf(plan));
-  const uint64_t shares = std::min<uint64_t>(ListsOf(plan), counts * kBytesPerCount / kCountBytesPerTask);
+  const uint64_t shares =
+      std::min<uint64_t>(ListsOf(plan), counts * kBytesPerCount / SizeOf("counts", 64, kCountBytesPerTask));
   const int first = plan.steps_size();
-  const StepNumber after = is_early ? LastFinding(plan) : reading;
+  const StepNumber after = is_early ? FindStep(plan, Step::TRAIN) : reading;
   if (shares >= 2) {
+    const bool is_rarely_needed = FindStep(plan, Step::DEAL_EARLY).has_value();
     Step& adding = AddStep(plan, Step::ADD_COUNTS, shares, {after});
     adding.set_keeping(Step::IN_MEMORY);
-    adding.set_urgency(source.urgency());
+    adding.set_urgency(is_rarely_needed ? Step::ON_DEMAND : source.urgency());
   }
   AddFinding(plan, kind, shares >= 2 ? first : after);
   if (is_early) plan.mutable_steps(first)->set_overlaps(reading);
@@ -60,12 +63,6 @@ Need BaseRows(const TaskInPlan& task, Selection selection) {
 Product WithCounts(const Batch& listed) {
   const ListCounts counts = ListCounts::OfRows(listed);
   return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
-}
-
-ListCounts CountsIn(const Batch& counts) {
-  ListCounts sums;
-  if (counts) sums.AddBatch(*counts);
-  return sums;
 }
 
 Family CountingSteps() { return {nullptr, {{Step::ADD_COUNTS, "counting the lists", CountsFor, AddCounts}}}; }

@@ -15,6 +15,5 @@ Need BaseRows(const TaskInPlan& task, Selection selection);
 
 // The product of a reader.
 Product WithCounts(const Batch& listed);
-ListCounts CountsIn(const Batch& counts);  // Null has none.
 
 }  // namespace nearjoin

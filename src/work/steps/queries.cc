@@ -111,7 +111,7 @@ Yield DealQueries(const TaskRun& task) {
   Batch deal = task.known();
   if (task.input()) {
     const uint32_t blocks = StepAt(task.plan, *FindStep(task.plan, Step::SCORE)).tasks();
-    const ListCounts counts = CountsIn(task.input());
+    const ListCounts counts = ListCounts::In(task.input());
     deal =
         RowsOfBytes(WithEvenBytes(Deal::Make(counts, blocks, 1), counts, kLargestBlock).SerializeAsString());
   }

@@ -39,12 +39,12 @@ class LoadingTest : public Trio {
 
   // Loads the stripes, and then those of a revision. Returns how many chunks "a" fetched for that.
   size_t FetchedAfter(const std::function<void(Plan&)>& change) {
-    RunThrough(Step::TALLY_BASE);
+    RunThrough(Step::DEAL_BASE);
     change(plan);
     Revise();
     next_step_ = 0;
     fetched.clear();
-    RunThrough(Step::TALLY_BASE);
+    RunThrough(Step::DEAL_BASE);
     Order("owner", {Block(0)});
     Exchange();
     EXPECT_EQ(NextHeartbeatOf("owner").finished_size(), 1);
@@ -66,7 +66,7 @@ class LoadingTest : public Trio {
 };
 
 TEST_F(LoadingTest, EachChunkIsAskedForOnceForAllStripes) {
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   EXPECT_THAT(fetched["a"], testing::ElementsAreArray(CountUpTo(plan.chunks_size())));
   EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), ElementsAre(0, 1));
 }
@@ -76,18 +76,18 @@ TEST_F(LoadingTest, AChunkThatIsLateHoldsUpNoOther) {
   RunThrough(Step::DEAL_EARLY, TaskId{reading, 1});
   EXPECT_EQ(fetched["a"].size(), plan.chunks_size() - 1);
   Make({reading, 1});
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), ElementsAre(0, 1));
 }
 
 TEST_F(LoadingTest, AStripeIsNotReadyBeforeItIsCheckedAgainstTheFinalDeal) {
-  RunThrough(Step::DEAL_BASE);
+  RunThrough(Step::DEAL_EARLY);
   EXPECT_EQ(fetched["a"].size(), plan.chunks_size());
   EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), IsEmpty());
 }
 
 TEST_F(LoadingTest, ALaterHolderCopiesItsPeerAndSparesTheReaders) {
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   AddCopyOfA();
   Exchange();
   EXPECT_THAT(fetched["b"], IsEmpty());
@@ -95,7 +95,7 @@ TEST_F(LoadingTest, ALaterHolderCopiesItsPeerAndSparesTheReaders) {
 }
 
 TEST_F(LoadingTest, SlotsOfTwoEditionsAreNeverMixed) {
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   AddCopyOfA();
   Exchange([edition = 0](Letter& letter) mutable {
     if (letter.message.peer().answer().slots() > 0)
@@ -121,7 +121,7 @@ TEST_F(LoadingTest, KeptStripesOfOtherListsAreLoadedAgainWhateverTheirName) {
 
 TEST_F(LoadingTest, ALinkThatStallsCarriesEachChunkOnce) {
   holders = {};
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   holders = {"a"};
   Order("owner");
   Order("a");
@@ -141,7 +141,7 @@ TEST_F(LoadingTest, ALinkThatStallsCarriesEachChunkOnce) {
 }
 
 TEST_F(LoadingTest, ABuildWaitsAMomentForATileThatIsOnItsWay) {
-  RunThrough(Step::TALLY_BASE);
+  RunThrough(Step::DEAL_BASE);
   AddCopyOfA();
   std::vector<Letter> held;
   while (!mail.empty()) {

@@ -6,7 +6,7 @@ namespace {
 class TrailTest : public Trio {
  protected:
   TrailTest() : Trio(/*block_rows=*/4, /*stripes=*/2) {
-    for (uint32_t step = 0; step <= *FindStep(plan, Step::TALLY_BASE); ++step) {
+    for (uint32_t step = 0; step <= *FindStep(plan, Step::DEAL_BASE); ++step) {
       for (uint32_t task = 0; task < StepAt(plan, step).tasks(); ++task) Make({step, task});
     }
     Order("owner");

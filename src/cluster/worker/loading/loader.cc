@@ -30,7 +30,6 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
   const Plan& plan = context_.plan();
   const auto advance_at = [&](auto finding) { loading.relay.When(finding, scope_, [this] { Advance(); }); };
   advance_at(FindingToLoad(plan));
-  if (StripesAreGathered(plan)) advance_at(FindStep(plan, Step::DEAL_BASE));
   advance_at(FindingForStripes(plan));
 }
 
@@ -48,7 +47,8 @@ void Loader::Advance() {
   kept_.reset();
   const auto& partition = loading_.relay.partition();
   if (!partition || build_turn_) return;
-  const uint64_t cuts = partition->deal() != nullptr ? partition->deal()->NameOfCuts() : 0;
+  const uint64_t cuts =
+      partition->deal() != nullptr ? Hash(partition->deal()->SelectPart(number_).SerializeAsString()) : 0;
   if (!supply_ || cuts != cuts_) {
     cuts_ = cuts;
     cuts_scope_.emplace(context_.runtime);

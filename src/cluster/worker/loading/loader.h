@@ -1,7 +1,7 @@
 // Brings one stripe to this worker, builds it, and hands its slots to the other holders.
 //
-// A stripe is filled and built by the early deal's cuts, while the fleet still reads and counts the base. It
-// is ready once it matches the final deal. If that has other cuts, it begins again.
+// A stripe is filled and built by the early deal's cuts, while the fleet still reads the base. It
+// is ready once it matches the final deal. If that gives it other keys, it begins again.
 #pragma once
 
 #include <functional>
