@@ -38,7 +38,7 @@ Plan AboutRows(Plan plan) {
   Except(layout, {"blocks_per_worker", "span_rows", "tiles_per_worker", "tiles_per_block", "round_growth",
                   "part_bytes"});
   Except(layout, {"queries_on_scratch", "exclusions_on_scratch", "base_on_scratch", "values_on_scratch",
-                  "has_elevator"});
+                  "has_elevator", "piece_rows", "coded_rows", "inbox_on_scratch", "inbox_bytes"});
   // The ranges that were cut by these count in their place.
   Except(layout, {"chunk_rows", "range_rows", "exclusion_range_rows"});
   return plan;
