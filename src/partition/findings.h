@@ -25,6 +25,7 @@ struct Findings {
   std::shared_ptr<const Deal> query_deal;
   std::shared_ptr<const Deal> early_deal;  // Null if there is none, or if it was not to be trusted.
   std::shared_ptr<const Deal> base_deal;
+  Batch sample;  // Of the queries, in the order of their keys. Only if readers answer it.
   std::shared_ptr<const Probing> probing;
   std::shared_ptr<const ivf::Router> router;  // Null if every query meets every row.
 

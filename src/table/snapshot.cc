@@ -112,9 +112,10 @@ uint64_t ExpectedMatches(const Snapshot& snapshot) {
   return snapshot.has_expected_matches() ? snapshot.expected_matches() : RowsToRead(snapshot);
 }
 
-std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
+std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows,
+                                const std::vector<uint64_t>& borders) {
   Require(max_rows > 0, "ranges that can hold a row");
-  std::vector<uint64_t> cuts;
+  std::vector<uint64_t> cuts = borders;
   for (const DataFile& file : snapshot.files()) {
     for (const uint64_t cut : file.cuts()) cuts.push_back(file.first_position() + cut);
     cuts.push_back(file.first_position() + file.rows());
@@ -128,6 +129,8 @@ std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
       uint64_t end = first + std::min(max_rows, part_end - first);
       const int next_file = FileIndexAt(snapshot, first) + kMostRangeFiles;
       if (next_file < snapshot.files_size()) end = std::min(end, snapshot.files(next_file).first_position());
+      if (const auto border = std::ranges::upper_bound(borders, first); border != borders.end())
+        end = std::min(end, *border);
       const auto beyond = std::ranges::upper_bound(cuts, end);
       uint64_t count = beyond == cuts.begin() ? 0 : std::max(first, *(beyond - 1)) - first;
       if (count == 0) {

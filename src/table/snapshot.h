@@ -42,7 +42,9 @@ uint64_t MostMatches(const Snapshot& snapshot);
 uint64_t ExpectedMatches(const Snapshot& snapshot);
 
 // Covers PartsToRead in order with ranges of at most `max_rows`, cut where reading is cheapest.
-std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows);
+// None lies across one of `borders`, which rise.
+std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows,
+                                const std::vector<uint64_t>& borders = {});
 
 // Whether they are one version of one file. A record of an earlier release is taken at its word.
 bool HaveSameBytes(const DataFile& a, const DataFile& b);
