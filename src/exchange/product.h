@@ -61,7 +61,9 @@ using Product = std::map<Selection::Table, KeyedRows>;
 inline bool AreTallies(Selection::Table table) {
   return table == Selection::TALLIES || table == Selection::EARLY_TALLIES;
 }
-inline bool IsAddedUp(Selection::Table table) { return table == Selection::COUNTS || AreTallies(table); }
+inline bool IsAddedUp(Selection::Table table) {
+  return table == Selection::COUNTS || table == Selection::LOADS || AreTallies(table);
+}
 
 // Rows that a task or a stripe takes from the products of an earlier step.
 struct Need {

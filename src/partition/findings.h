@@ -22,6 +22,8 @@ struct Findings {
   std::shared_ptr<const TrainedLists> trained;
   std::shared_ptr<const CentroidTree> tree;
   std::shared_ptr<const ivf::Spiller> spiller;  // Null unless each base row is in two lists.
+  // For the loads of the stripes. Null unless the queries probe, and once they are dealt.
+  std::shared_ptr<const ivf::Router> likely_router;
   std::shared_ptr<const Deal> query_deal;
   std::shared_ptr<const Deal> early_deal;  // Null if there is none, or if it was not to be trusted.
   std::shared_ptr<const Deal> base_deal;

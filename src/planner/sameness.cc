@@ -49,8 +49,8 @@ std::string AboutBlocks(const Plan& plan) {
   about.add_steps()->set_tasks(StepAt(plan, *FindStep(plan, Step::SCORE)).tasks());
   about.clear_chunks();
   Except(*about.mutable_layout(),
-         {"exchanges_base", "holds_codes", "passes", "stripes", "regions", "deals_early", "most_stripe_rows",
-          "most_stripe_bytes", "runs_per_stripe"});
+         {"exchanges_base", "holds_codes", "passes", "stripes", "regions", "deals_early", "deals_by_sample",
+          "most_stripe_rows", "most_stripe_bytes", "runs_per_stripe"});
   if (about.has_exact_index()) about.mutable_exact_index()->clear_stripe_of_run();
   if (about.approx().has_index()) about.mutable_approx()->mutable_index()->clear_stripe_of_run();
   if (plan.layout().groups_queries()) about.clear_query_ranges();
