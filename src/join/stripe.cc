@@ -8,7 +8,6 @@
 #include "base/arrow_status.h"
 #include "base/choices.h"
 #include "base/count_up.h"
-#include "base/free_memory.h"
 #include "exchange/keys.h"
 #include "join/block.h"
 #include "join/id_room.h"
@@ -24,7 +23,6 @@
 #include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
-#include "table/file/file_bytes.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -125,9 +123,8 @@ std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces,
-               Pool& pool, uint64_t fingerprint)
+               Pool& pool)
     : number_(number),
-      fingerprint_(fingerprint),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
       labels_(OfAll(loaded, {Rows::kPosition, kLabelColumns}, pool)),
@@ -151,7 +148,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
       std::vector<ScratchFile::StartedRead> reads;
-      ForEachSlot(rows, [&](const HeldRows& slot, const std::vector<uint32_t>& picks) {
+      ForEachSlot(slots_, rows, [&](const HeldRows& slot, const std::vector<uint32_t>& picks) {
         reads.push_back(slot.on_scratch()->StartOnVectors(picks, out));
         out += picks.size() * row_bytes;
       });
@@ -164,7 +161,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   };
   for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
     differ_keys_.emplace_back(loaded, ColumnRange{column, 1}, pool);
-  if (columns_.carried.count > 0) IndexCarriedColumns(loaded, pool);
+  if (columns_.carried.count > 0) WeighCarriedColumns(loaded, pool);
   if (plan.layout().holds_codes()) {
     Require(Supports(Shortcut::kCodes, plan.spec()), "options that codes support");
     lists_of_codes_ = findings.trained;
@@ -208,49 +205,26 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
 
 std::span<const uint64_t> Stripe::positions() const { return ValuesOf<uint64_t>(*labels_, kPositionLabel); }
 
-struct Stripe::Values {
-  std::shared_ptr<arrow::Buffer> bytes;
-  std::vector<std::string_view> of_slots;
-};
-
-std::shared_ptr<const Stripe::Values> Stripe::LoadValues(std::shared_ptr<const Values> left,
-                                                         Pool& pool) const {
-  std::vector<uint64_t> starts{0};
-  for (const HeldRows& slot : slots_) starts.push_back(starts.back() + slot.vector_bytes());
-  // Spare copies make room.
-  const MemoryClaim claim(starts.back() - std::min<uint64_t>(starts.back(), left ? left->bytes->size() : 0));
-  left.reset();
-  const auto values = std::make_shared<Values>(table::AllocateLarge(starts.back()));
-  values->of_slots.resize(slots_.size());
-  pool.ParallelFor(slots_.size(), [&](size_t slot) {
-    const auto room =
-        values->bytes->mutable_span_as<char>().subspan(starts[slot], slots_[slot].vector_bytes());
-    if (!room.empty()) slots_[slot].CopyVectors(room);
-    values->of_slots[slot] = {room.data(), room.size()};
-  });
+void Stripe::Borrow(const std::shared_ptr<const LoadedVectors>& values) const {
   const std::lock_guard lock(mutex_);
   values_ = values;
-  return values;
 }
-
-void Stripe::PrefetchValues() const { std::ranges::for_each(slots_, &HeldRows::PrefetchVectors); }
 
 SpareCopy::View Stripe::Lend(size_t slot) const {
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<const Values> values = values_.lock();
+  const std::shared_ptr<const LoadedVectors> values = values_.lock();
   lock.unlock();
   NoteShortcut("elevator", values != nullptr);
-  return values ? SpareCopy::View(values, &values->of_slots[slot]) : slots_[slot].FirstVectors();
+  return values ? SpareCopy::View(values, &values->Of(slot)) : slots_[slot].FirstVectors();
 }
 
-void Stripe::IndexCarriedColumns(const std::vector<Batch>& loaded, Pool& pool) {
+void Stripe::WeighCarriedColumns(const std::vector<Batch>& loaded, Pool& pool) {
   std::vector<std::vector<uint64_t>> bytes(loaded.size());
   pool.ParallelFor(loaded.size(),
                    [&](size_t slot) { bytes[slot] = BytesOfEachRow(*columns_.carried.Of(loaded[slot])); });
   carried_bytes_.reserve(labels_->num_rows());
   for (const auto& of_slot : bytes)
     carried_bytes_.insert(carried_bytes_.end(), of_slot.begin(), of_slot.end());
-  rows_by_position_ = OrderOf(positions());
 }
 
 Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool,
@@ -375,39 +349,6 @@ Candidates Stripe::ToCandidates(Hits hits, const Matrix& queries, Step::Kind kin
   for (const auto& [name, values] : further)
     rows = Unwrap(rows->AddColumn(rows->num_columns(), name, values));
   return {std::move(hits.offsets), std::move(rows)};
-}
-
-void Stripe::ForEachSlot(std::span<const uint32_t> rows,
-                         const std::function<void(const HeldRows&, std::vector<uint32_t>)>& take) const {
-  auto next = rows.begin();
-  uint32_t first_row = 0;
-  for (size_t index = 0; next != rows.end(); ++index) {
-    const HeldRows& slot = slots_[index % slots_.size()];
-    std::vector<uint32_t> picks;
-    for (; next != rows.end() && *next < first_row + slot.size(); ++next) picks.push_back(*next - first_row);
-    first_row += slot.size();
-    if (!picks.empty()) take(slot, std::move(picks));
-  }
-}
-
-Batch Stripe::CarriedColumns(std::span<const uint64_t> wanted) const {
-  const auto position_of = [positions = positions()](uint32_t row) { return positions[row]; };
-  std::vector<uint32_t> rows;
-  for (const uint64_t position : wanted) {
-    const auto found = std::ranges::lower_bound(rows_by_position_, position, {}, position_of);
-    Require(found != rows_by_position_.end() && position_of(*found) == position, "a row of this stripe");
-    rows.push_back(*found);
-  }
-  std::ranges::sort(rows);
-
-  std::vector<Batch> pieces;
-  ForEachSlot(rows, [&](const HeldRows& slot, std::vector<uint32_t> picks) {
-    const Batch taken = slot.TakeWithoutVectors(std::move(picks));
-    const int first = Rows::kPosition;
-    pieces.push_back(ToBatch(
-        DropColumns(KeepColumns(taken, 0, columns_.carried.end() - first), Rows::kId - first, 1)->columns()));
-  });
-  return Concatenate(pieces);
 }
 
 }  // namespace nearjoin

@@ -1,4 +1,4 @@
-// A share of the base, ready to score tiles on any thread. It outlives the job that built it.
+// A stripe, or a piece of one, ready to score tiles on any thread. It outlives the job that built it.
 //
 // Its codes and ids are in memory. Its vectors and carried columns stay in its slots, which may be on
 // scratch.
@@ -54,47 +54,31 @@ class Stripe {
   // The plan's number of queries changes only the speed. `loaded` has the rows of each slot, WithSpares, and
   // need not outlive the call.
   Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots, const std::vector<Batch>& loaded,
-         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool, uint64_t fingerprint = 0);
+         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool);
 
-  // See FingerprintOfStripe.
-  uint64_t fingerprint() const { return fingerprint_; }
-  const std::vector<HeldRows>& slots() const { return slots_; }
-  uint64_t rows() const { return labels_->num_rows(); }
-
-  // Brings all vectors from scratch into memory. While the result lasts, searches fetch none. They take the
-  // pages of `left`, which is another stripe's or null, since fresh pages cost more than reading does.
-  struct Values;
-  std::shared_ptr<const Values> LoadValues(std::shared_ptr<const Values> left, Pool& pool) const;
-  void PrefetchValues() const;
+  // For the vectors of its slots. While others keep them, searches fetch none.
+  void Borrow(const std::shared_ptr<const LoadedVectors>& values) const;
 
   // The best rows of this stripe for each query, without those below its floor. A stripe of codes needs
   // `fetch`.
   Scored Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool,
                const FetchVectors& fetch = nullptr) const;
 
-  // Returns the position and then the carried columns of each of these rows, in any order. `positions` must
-  // not be empty.
-  Batch CarriedColumns(std::span<const uint64_t> positions) const;
-
  private:
   std::span<const uint64_t> positions() const;
   SpareCopy::View Lend(size_t slot) const;
-  void IndexCarriedColumns(const std::vector<Batch>& loaded, Pool& pool);
-  // Calls back with each slot that has some of these rows, which rise, and their numbers in that slot.
-  void ForEachSlot(std::span<const uint32_t> rows,
-                   const std::function<void(const HeldRows&, std::vector<uint32_t>)>& take) const;
+  void WeighCarriedColumns(const std::vector<Batch>& loaded, Pool& pool);
   Hits Find(const Plan& plan, const Rows& queries, const Search& search, Pool& pool) const;
   Hits FindWhere(const JobSpec& spec, const Batch& queries, Search search, Pool& pool) const;
   Scored Doubt(const Plan& plan, const TileInput& tile, Search search, Pool& pool) const;
   Candidates ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const;
 
   uint32_t number_;
-  uint64_t fingerprint_;
   Columns columns_;
   std::vector<HeldRows> slots_;
   mutable std::mutex mutex_;
-  mutable std::weak_ptr<const Values> values_;  // The mutex guards it.
-  Batch labels_;                                // The position and the id of each row.
+  mutable std::weak_ptr<const LoadedVectors> values_;  // The mutex guards it.
+  Batch labels_;                                       // The position and the id of each row.
   Ids ids_;
   std::vector<uint32_t> list_of_row_;
   std::vector<Twin> twins_;  // By row, if they spill.
@@ -104,7 +88,6 @@ class Stripe {
   std::vector<KeyNumbers> differ_keys_;  // For each column.
   std::shared_ptr<const RankedCondition> condition_;
   std::optional<GroupKeys> groups_;
-  std::vector<uint32_t> rows_by_position_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;
   std::shared_ptr<const TrainedLists> lists_of_codes_;

@@ -19,8 +19,12 @@ constexpr double kSeldomUsedBytes = kProcessBytes / 4.0;
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
 constexpr uint32_t kMostSpansOfKeptBlock = 8;
 constexpr double kMostSpareBlocks = 16;
-constexpr uint64_t kMostOpenBlocks = 64;
-constexpr double kFewestWaitingProbes = 64;  // The sample may call for more than were expected.
+// An elevator's blocks. The bounds for uneven ones are shares of the spare memory, so those are fewer.
+constexpr uint64_t kUsualOpenBlocks = 24;
+constexpr uint64_t kMostOpenBlocks = 128;
+constexpr uint64_t kMostUnevenBlocks = 24;
+constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
+constexpr double kFewestWaitingProbes = 64;    // The sample may call for more than were expected.
 constexpr double kSpilledVisits = 16;
 constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
@@ -86,14 +90,6 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
          sending;
 }
 
-// Without a cluster, the worker shares its process with the leader.
-uint64_t RecordBytes(const MemoryBudget& budget, const Layout& layout) {
-  if (budget.fleet.workers() > 1 || budget.shape.has_separate_leader) return 0;
-  const uint64_t blocks = DivideUp(budget.shape.queries, layout.block_rows());
-  return (blocks - std::min(blocks, kRecordsInProcessBytes)) *
-         (kRecordBytes + layout.passes() * kRecordBytesPerPass);
-}
-
 void SetBlockRows(const JobShape& shape, uint64_t rows, Layout& layout) {
   layout.set_block_rows(rows);
   layout.set_span_rows(
@@ -141,6 +137,13 @@ bool KeepBlocks(const MemoryBudget& budget, uint64_t room, Layout& layout) {
 
 }  // namespace
 
+uint64_t RecordBytes(const MemoryBudget& budget, const Layout& layout) {
+  if (budget.fleet.workers() > 1 || budget.shape.has_separate_leader) return 0;
+  const uint64_t blocks = DivideUp(budget.shape.queries, layout.block_rows());
+  return (blocks - std::min(blocks, kRecordsInProcessBytes)) *
+         (kRecordBytes + layout.passes() * kRecordBytesPerPass);
+}
+
 bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout) {
   const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
   const uint64_t neighbours = shape.neighbours();
@@ -186,15 +189,19 @@ bool HasEvenBlocks(const JobShape& shape) {
   return shape.excluded_pairs == 0 && shape.base_attribute_bytes <= kIntegerIdBytes;
 }
 
-uint64_t SizeForElevator(const MemoryBudget& budget, uint64_t block_rows, uint64_t open_queries,
-                         Layout& layout) {
-  layout.set_has_elevator(true);
-  if (block_rows != layout.block_rows()) {
+uint64_t OpenMore(const MemoryBudget& budget, uint64_t open_queries, Layout& layout) {
+  const bool keeps_rows =
+      budget.tuning.block_rows() > 0 || budget.shape.like.earlier != nullptr || !layout.groups_queries();
+  const uint64_t block_rows = std::min(
+      {open_queries / kUsualOpenBlocks, kMostRidingRows, kMaxSpanCandidates / budget.shape.neighbours()});
+  if (!keeps_rows && block_rows > layout.block_rows()) {
     layout.set_tile_seconds(layout.tile_seconds() * static_cast<double>(block_rows) / layout.block_rows());
     SetBlockRows(budget.shape, block_rows, layout);
   }
-  layout.set_blocks_per_worker(std::max<uint64_t>(
-      layout.blocks_per_worker(), std::min(DivideUp(open_queries, block_rows), kMostOpenBlocks)));
+  layout.set_blocks_per_worker(
+      std::max<uint64_t>(layout.blocks_per_worker(),
+                         std::min(DivideUp(open_queries, layout.block_rows()),
+                                  HasEvenBlocks(budget.shape) ? kMostOpenBlocks : kMostUnevenBlocks)));
   return std::max(BlockBytes(budget, layout), budget.working_bytes) - budget.working_bytes;
 }
 
@@ -228,7 +235,10 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
                                    spare / (2 * blocks + tiles));
   const double candidates = 2.0 * layout.span_rows() * shape.neighbours();
-  const double spans = std::clamp<double>(DivideUp(shape.queries, layout.block_rows()), 1, blocks);
+  // Those that wait for an elevator make no copies of their ids.
+  const double busy =
+      layout.has_elevator() ? std::min<double>(blocks, BusyBlocks(fleet) + blocks / 6) : blocks;
+  const double spans = std::clamp<double>(DivideUp(shape.queries, layout.block_rows()), 1, busy);
   // The plan has no room for ids as long as the carried columns, and each is held at least twice. Where the
   // tables just fit, ids may still have what a process seldom uses: see RoomForIds.
   bounds.set_span_id_bytes(std::min(

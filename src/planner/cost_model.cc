@@ -77,15 +77,14 @@ constexpr double kSurroundingProbes = 8;
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
-// An elevator loads each stripe for its own queries, for the visitors, and for those that probe further.
-constexpr double kStopsPerStripe = 3;
-// Both are for each of a worker's rows. A crash loses the work on all open queries, and so many take about as
-// long as loading the base does. With so many neighbours, the elevator's loads hardly count any more.
-constexpr double kOpenQueriesPerRow = 0.1;
-constexpr double kOpenNeighboursPerRow = 2;
-constexpr double kPlentyOfRoom = 1.5;  // For stripes, over a worker's share.
-constexpr uint32_t kFewWorkers = 8;    // Among so few, a busy stripe needs no copy once some are lost.
-constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
+// For each wave of open queries, an elevator loads a stripe for its own and for the visitors. One that loses
+// its codes is loaded for those that probe further too, and for stragglers.
+constexpr double kStopsWithCodes = 2;
+constexpr double kStopsWithoutCodes = 4;
+constexpr double kSieveCodePerValue = 1.4e-9;
+constexpr double kOpenShares = 1.25;  // Some workers own more blocks than others.
+constexpr double kSlowerFetches = 4;  // No spare copies serve them.
+constexpr double kOpenStep = 0.8;
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
@@ -101,7 +100,7 @@ class Model {
         memory_(shape, fleet, tuning) {}
 
   std::optional<Prediction> Best() const {
-    std::optional<Prediction> best;
+    Options best;
     const bool is_tuned = tuning_.stripes() > 0 || tuning_.copies() > 0;
     for (uint32_t workers = fleet_.workers();; workers = workers * 3 / 4) {
       Consider({workers}, best);
@@ -109,83 +108,100 @@ class Model {
         Consider({.workers = workers, .exchanges_base = true, .values_on_scratch = values_on_scratch}, best);
       if (is_tuned || workers < kFewestWorkersToThin) break;
     }
-    // Only now, or its larger blocks would send a job to scratch that fits in memory.
-    return best ? std::optional(WithElevator(*best)) : best;
+    if (best.swept) best.swept = WithElevator(*best.swept);
+    const bool fits = best.other && best.other->layout.passes() == 1;
+    return best.swept && !fits && (!best.other || Regret(*best.swept) < Regret(*best.other)) ? best.swept
+                                                                                             : best.other;
   }
 
  private:
-  // An elevator needs many open blocks, and gains from larger ones and from larger stripes. All three want
-  // the memory that the usual layout leaves, so this tries each mix. It returns the usual one if none pays.
-  Prediction WithElevator(const Prediction& usual) const {
-    const Layout& layout = usual.layout;
-    if (!layout.values_on_scratch() || !layout.exchanges_base() || layout.passes() > 1 || shape_.lists == 0)
-      return usual;
-    const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
-    const Arrangement arrangement{workers, layout.copies(), /*exchanges_base=*/true,
-                                  /*values_on_scratch=*/true};
-    const bool may_grow = HasEvenBlocks(shape_);
-    const double open_per_row = std::min(kOpenQueriesPerRow, kOpenNeighboursPerRow / shape_.neighbours());
-    const double most_open =
-        may_grow ? std::min<double>(shape_.queries, shape_.base_rows * open_per_row) / workers : 0;
-    const uint64_t most_rows =
-        tuning_.block_rows() > 0 || shape_.like.earlier != nullptr
-            ? 0
-            : std::min<uint64_t>({static_cast<uint64_t>(most_open / 4), kMostRidingRows,
-                                  kMaxSpanCandidates / shape_.neighbours()});
-    const bool keeps_stripes = !may_grow || tuning_.stripes() > 0 || shape_.like.passes > 0;
-    const uint32_t step = keeps_stripes ? layout.stripes() : kStripesOfLoneCopies * workers;
-    std::optional<Prediction> best;
-    for (uint32_t stripes = layout.stripes(); stripes > 0;
-         stripes = stripes > step ? RoundUp(stripes / 2, step) : 0) {
-      for (uint64_t rows = layout.block_rows(); rows == layout.block_rows() || rows <= most_rows;
-           rows += rows / 2 + 1) {
-        std::optional<Layout> fitted;
-        for (int tries = 0; !fitted && tries < 5; ++tries)
-          fitted = FitElevator(layout, arrangement, stripes, rows, most_open * std::pow(0.7, tries));
-        if (!fitted) break;
-        if (!PaysInPlan("elevator", LoadSeconds(*fitted, workers) < FetchSeconds(*fitted))) continue;
-        Prediction option = Priced(*std::move(fitted), workers);
-        if (!best || option.seconds() < best->seconds()) best = std::move(option);
+  // The best layouts with an elevator, and without.
+  struct Options {
+    std::optional<Prediction> swept;
+    std::optional<Prediction> other;
+  };
+
+  // An elevator gains from open queries, from codes that stay, and from large stripes. All three want the
+  // memory that the usual layout leaves, so this tries each mix.
+  Prediction WithElevator(Prediction best) const {
+    const Layout usual = best.layout;
+    if (!usual.has_elevator() || !usual.exchanges_base()) return best;
+    const uint32_t workers = usual.most_workers() > 0 ? usual.most_workers() : fleet_.workers();
+    const double fewest_open = static_cast<double>(usual.blocks_per_worker()) * usual.block_rows();
+    const double most_open = std::min(kOpenShares * shape_.queries / workers,
+                                      fewest_open + memory_.holding_bytes / shape_.query_bytes() / 2);
+    const bool keeps_stripes = tuning_.stripes() > 0 || shape_.like.passes > 0;
+    const uint32_t fewest =
+        keeps_stripes ? usual.stripes() : std::min(usual.stripes(), kStripesOfLoneCopies * workers);
+    for (uint32_t stripes = usual.stripes(); stripes >= fewest;
+         stripes = stripes * 7 / 8 / workers * workers) {
+      const Arrangement arrangement{workers, usual.copies(), /*exchanges_base=*/true,
+                                    /*values_on_scratch=*/true, stripes};
+      for (double open = most_open;; open *= kOpenStep) {
+        if (auto fitted = FitElevator(arrangement, open)) {
+          Prediction option = Priced(*std::move(fitted), workers);
+          const bool has_all_codes = CodedShare(option.layout) == 1;
+          if (option.seconds() < best.seconds()) best = std::move(option);
+          if (has_all_codes) break;
+        }
+        if (open <= fewest_open) break;
       }
     }
-    return best.value_or(usual);
+    return best;
   }
 
-  // The tables give way to the blocks. But they keep their room for repairs and for copies of busy stripes.
-  std::optional<Layout> FitElevator(const Layout& usual, const Arrangement& arrangement, uint32_t stripes,
-                                    uint64_t block_rows, uint64_t open_queries) const {
-    const auto room_of = [plenty =
-                              arrangement.workers > kFewWorkers ? kPlentyOfRoom : 1](const Layout& layout) {
-      return std::min(plenty, 1.0 * layout.max_stripes_per_worker() / layout.stripes_per_worker());
-    };
-    Tuning tuning = tuning_;
-    tuning.set_stripes(stripes);
-    MemoryBudget for_tables(shape_, fleet_, tuning);
+  // The tables give way to the blocks.
+  std::optional<Layout> FitElevator(const Arrangement& arrangement, uint64_t open_queries) const {
+    MemoryBudget for_tables = memory_;
     for (uint64_t lent = 0;;) {
       auto placed = PlaceTables(for_tables, arrangement);
-      if (!placed || placed->passes() > 1 || room_of(*placed) < room_of(usual) ||
-          !SizeBlocks(*placed, arrangement.workers))
+      if (!placed || !placed->has_elevator() || !SizeBlocks(*placed, arrangement.workers))
         return std::nullopt;
-      const uint64_t needed = SizeForElevator(memory_, block_rows, open_queries, *placed);
-      if (needed <= lent) return LackingBytes(memory_, *placed) == 0 ? placed : std::nullopt;
+      const uint64_t needed = OpenMore(memory_, open_queries, *placed) + RecordBytes(memory_, *placed);
+      if (needed <= lent) return placed;
       if (needed >= memory_.holding_bytes) return std::nullopt;
       lent = needed;
       for_tables.holding_bytes = memory_.holding_bytes - lent;
     }
   }
 
-  // These two are for one query: to fetch its values singly, and its share of an elevator's loads.
+  // Of the stripes that a worker holds.
+  double CodedShare(const Layout& layout) const {
+    const uint64_t coded = layout.coded_rows() / std::max<uint64_t>(layout.piece_rows(), 1);
+    return std::min(1.0, static_cast<double>(coded) / layout.stripes_per_worker());
+  }
+
+  // These are for one query: to fetch its values singly, the bytes that an elevator goes through once, and
+  // all that it costs to have values on scratch.
   double FetchSeconds(const Layout& layout) const {
     const double fetches = shape_.coded_bytes > 0 ? kFetchesPerNeighbour : layout.values_on_scratch() ? 1 : 0;
     return fetches * shape_.neighbours() * Shuffle(layout) * kFetchedRow;
   }
-  double LoadSeconds(const Layout& layout, uint32_t workers) const {
-    const double open = std::min<double>(
-        shape_.queries, static_cast<double>(workers) * layout.blocks_per_worker() * layout.block_rows());
-    return kStopsPerStripe * shape_.all_base_bytes() * kScratchPerByte / open;
+  double SweptBytes(const Layout& layout, uint32_t workers) const {
+    const double open = static_cast<double>(workers) * layout.blocks_per_worker() * layout.block_rows();
+    return shape_.all_base_bytes() /
+           std::max(1.0, std::min<double>(shape_.queries, open / (workers > 1 ? kOpenShares : 1)));
+  }
+  double ValueSeconds(const Layout& layout, uint32_t workers) const {
+    if (!layout.has_elevator()) return FetchSeconds(layout);
+    // The disk works for all threads, and only partly while they search.
+    const double load = SweptBytes(layout, workers) * (kScratchPerByte + fleet_.threads() / kDiskBytes / 4);
+    return std::lerp(kStopsWithoutCodes * (load + CodingSeconds(SweptBytes(layout, workers))),
+                     std::min(kStopsWithCodes * load, kSlowerFetches * FetchSeconds(layout)) +
+                         CodingSeconds(shape_.all_base_bytes()) / std::max<double>(shape_.queries, 1),
+                     CodedShare(layout));
+  }
+  double CodingSeconds(double bytes) const {
+    return shape_.coded_bytes > 0 ? 0
+                                  : bytes / shape_.row_bytes() * shape_.dims *
+                                        (Sieves() ? kSieveCodePerValue : kPreparePerValue);
+  }
+  bool Sieves() const {
+    return shape_.may_sieve &&
+           ivf::SievingPays(shape_.queries, shape_.k, shape_.base_rows, shape_.lists, shape_.probes);
   }
 
-  void Consider(Arrangement arrangement, std::optional<Prediction>& best) const {
+  void Consider(Arrangement arrangement, Options& options) const {
     const uint32_t workers = arrangement.workers;
     const bool may_exchange = shape_.queries > 0 && shape_.base_rows > 0;
     const bool must_exchange = may_exchange && (tuning_.stripe_by() == Tuning::LISTS || tuning_.passes() > 1);
@@ -206,6 +222,7 @@ class Model {
       const auto option = With(arrangement);
       if (!option || (arrangement.exchanges_base && !must_exchange && AllStripes(option->layout) == 1))
         continue;
+      std::optional<Prediction>& best = option->layout.has_elevator() ? options.swept : options.other;
       if (!best || Regret(*option) < Regret(*best)) best = option;
     }
   }
@@ -270,15 +287,12 @@ class Model {
     const double thinning = layout.exchanges_base() ? 1 : AllStripes(layout);
     const double neighbours = shape_.neighbours();
     double pairs = shape_.base_rows * shape_.share();
-    if (shape_.may_sieve &&
-        ivf::SievingPays(shape_.queries, shape_.k, shape_.base_rows, shape_.lists, shape_.probes))
-      pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
+    if (Sieves()) pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
     const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + shape_.lists * kPairsPerCentroid;
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
         (layout.passes() - 1) * (shape_.query_bytes() + 2 * neighbours * kCarriedCandidateBytes);
-    return scan * 2 * shape_.dims / speeds_.core_ops +
-           (layout.has_elevator() ? LoadSeconds(layout, workers) : FetchSeconds(layout)) +
+    return scan * 2 * shape_.dims / speeds_.core_ops + ValueSeconds(layout, workers) +
            carried * (workers > 1 ? kCarryPerByte : kLoneCarryPerByte) +
            (Visits(layout) + thinning * shape_.probes / 8) * shape_.dims * kVisitPerValue +
            ShippedPerQuery(layout, workers) * kShipPerByte +
@@ -422,10 +436,13 @@ class Model {
     const int steps =
         2 + (lists > 0 ? 2 : 0) + (layout.exchanges_base() ? 1 : 0) + (shape_.lists > 0 ? 2 : 0);
     const double disk_bytes = (layout.base_on_scratch() ? read_bytes + held_bytes / layout.copies() : 0) +
-                              (layout.values_on_scratch() ? 2 * held_bytes : 0);
+                              (layout.has_elevator()        ? held_bytes
+                               : layout.values_on_scratch() ? 2 * held_bytes
+                                                            : 0);
     seconds +=
         std::max(disk_bytes * kScratchPerByte / threads, workers > 1 ? 0 : disk_bytes / kDiskBytes / 4);
-    seconds += per_value(held_bytes, kPreparePerValue) + peers * kConnection + steps * StepSeconds(workers);
+    seconds += (layout.has_elevator() ? 0 : per_value(held_bytes, kPreparePerValue)) + peers * kConnection +
+               steps * StepSeconds(workers);
     seconds += CalibratingSeconds(workers * threads);
     prediction.store_bytes = read_bytes;
     prediction.network_bytes = swapped_bytes;

@@ -104,7 +104,7 @@ bool HaveSameStripes(const Plan& one, const Plan& other) {
 }
 
 uint64_t NameOfStripes(const Plan& plan) {
-  return Hash(AboutStripes(plan), plan.layout().values_on_scratch() ? 1 : 0);
+  return Hash(AboutStripes(plan), plan.layout().values_on_scratch() ? 1 + plan.layout().piece_rows() : 0);
 }
 
 }  // namespace nearjoin

@@ -1,8 +1,10 @@
 #include "planner/table_placing.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "base/choices.h"
 #include "ivf/sizing.h"
@@ -11,6 +13,7 @@
 #include "kernel/vectors.h"
 #include "partition/training.h"
 #include "plan/steps.h"
+#include "planner/block_sizing.h"
 #include "store/scratch.h"
 
 namespace nearjoin {
@@ -52,11 +55,22 @@ constexpr double kBytesPerList = 96;
 constexpr double kBytesPerEmptyList = 32;   // In each stripe.
 constexpr uint64_t kMostListsPerMean = 32;  // In one stripe, if its lists are short.
 constexpr double kBytesPerCheckedId = 56;
-constexpr double kOrderBytes = 4;      // For each row of a product.
-constexpr double kHashedIdBytes = 12;  // Besides the position.
-constexpr double kAddressBytes = 20;   // The same, for --exclude.
-constexpr double kPairBytes = 16;      // Besides the ids, if no two pairs in a row are one query's.
+constexpr double kOrderBytes = 4;         // For each row of a product.
+constexpr uint64_t kRowNumberBytes = 16;  // To find a row by its position.
+constexpr double kHashedIdBytes = 12;     // Besides the position.
+constexpr double kAddressBytes = 20;      // The same, for --exclude.
+constexpr double kPairBytes = 16;         // Besides the ids, if no two pairs in a row are one query's.
 constexpr double kPairsWorthATask = 1 << 18;
+
+// Under an elevator, a stripe may be so many times its room, and a worker may hold so many times its share.
+constexpr double kLargestPiecedStripe = 4.0 / 3;
+constexpr uint64_t kMostSharesHeld = 3;
+// An inbox has room for each of a worker's queries so many times, since some holders are far busier than
+// most.
+constexpr uint32_t kInboxCopies = 16;
+constexpr uint64_t kMostQueriesParkedInMemory = 1 << 17;  // Of one owner.
+constexpr uint64_t kInboxBufferBytes = 48 * kMiB;
+constexpr uint64_t kParkedBytesPerByte = 32;  // On scratch, for each in memory.
 
 constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint64_t kMaxStripes = 1 << 15;
@@ -208,9 +222,9 @@ struct Placer : MemoryBudget {
                                                                  : layout.chunk_rows()));
   }
 
-  Room RoomOfStripe(const Layout& layout) const {
+  // All that a search of one stripe needs in memory, but for the values.
+  uint64_t CodeBytes(const Layout& layout) const {
     const uint64_t rows = StripeRows(layout);
-    if (rows > kMaxStripeRows) return {UINT64_MAX};
     const bool is_listed = shape.lists > 0 || shape.coded_bytes > 0 || layout.exchanges_base();
     const uint32_t key_numberings =
         shape.differ_columns + (shape.has_keys ? 1 : 0) + (shape.has_groups ? 1 : 0);
@@ -227,15 +241,42 @@ struct Placer : MemoryBudget {
     const uint64_t stripes =
         layout.exchanges_base() && !shape.has_keys ? layout.stripes() * layout.passes() : 1;
     const uint64_t own = std::min(lists, kMostListsPerMean * DivideUp(lists, stripes));
-    const uint64_t values = rows * shape.row_bytes();
     if (shape.coded_bytes > 0)
-      return {static_cast<uint64_t>(1 + rows * extra + lists * kBytesPerEmptyList) + values +
-              CodedShard::BytesToHold(rows, shape.dims, own)};
-    const uint64_t rest =
-        1 + rows * extra + (lists - own) * kBytesPerEmptyList +
-        Shard::BytesToHold(rows, shape.dims, fleet.threads(), own, shape.neighbours(), shape.may_sieve);
-    if (!layout.values_on_scratch()) return {rest + values};
-    return {rest + values / kScratchBytesPerByte, static_cast<uint64_t>(values * kScratchOverhead)};
+      return 1 + rows * extra + lists * kBytesPerEmptyList + CodedShard::BytesToHold(rows, shape.dims, own);
+    return 1 + rows * extra + (lists - own) * kBytesPerEmptyList +
+           Shard::BytesToHold(rows, shape.dims, fleet.threads(), own, shape.neighbours(), shape.may_sieve);
+  }
+
+  // An elevator's codes belong to no one stripe.
+  Room RoomOfStripe(const Layout& layout) const {
+    if (StripeRows(layout) > kMaxStripeRows) return {UINT64_MAX};
+    const uint64_t values = StripeRows(layout) * shape.row_bytes();
+    const uint64_t numbers = shape.carries_base_columns ? StripeRows(layout) * kRowNumberBytes : 0;
+    if (!layout.values_on_scratch()) return {CodeBytes(layout) + values + numbers};
+    if (!layout.has_elevator())
+      return {CodeBytes(layout) + numbers + values / kScratchBytesPerByte,
+              static_cast<uint64_t>(values * kScratchOverhead)};
+    const uint64_t log = layout.most_stripe_bytes() + numbers;
+    return {1 + log / kScratchBytesPerByte, static_cast<uint64_t>(log * kScratchOverhead)};
+  }
+
+  double CodeBytesPerRow(const Layout& layout) const {
+    return static_cast<double>(CodeBytes(layout)) / std::max<double>(StripeRows(layout), 1);
+  }
+
+  uint64_t WantedInboxBytes(const Layout& layout, uint32_t workers) const {
+    const uint64_t queries = std::min(DivideUp(shape.queries, workers),
+                                      layout.has_elevator() ? UINT64_MAX : kMostQueriesParkedInMemory);
+    return RoundUp(queries * shape.query_bytes() * std::min(workers - 1, kInboxCopies), kMiB);
+  }
+
+  // For an elevator's codes, and for the inbox.
+  Room RoomOfSweeps(const Layout& layout) const {
+    const uint64_t codes = layout.coded_rows() > 0 ? layout.coded_rows() * CodeBytesPerRow(layout) : 0;
+    if (!layout.has_elevator() || fleet.workers() == 1) return {codes + layout.inbox_bytes()};
+    const uint64_t index =
+        kInboxBufferBytes + WantedInboxBytes(layout, fleet.workers()) / kParkedBytesPerByte;
+    return {codes + std::min(index, fleet.memory_bytes() / 16), layout.inbox_bytes()};
   }
 
   // A thread builds one stripe at a time, and so does a worker whose values are on scratch.
@@ -289,9 +330,9 @@ struct Placer : MemoryBudget {
     return room;
   }
 
-  // How many stripes fit on a worker beside its products. It is 0 if `workers` could not hold all between
-  // them.
-  uint64_t StripesThatFit(const Layout& layout, uint32_t workers) const {
+  // What one of so many workers has left for its stripes, if anything.
+  std::optional<Room> RoomForStripes(const Layout& layout, uint32_t workers) const {
+    const Room sweeps = RoomOfSweeps(layout);
     const Room products = RoomOfProducts(layout, workers);
     const uint64_t taken = ListBytes(layout) + products.memory;
     // Training is over before any stripe that needs its lists is loaded, but others load meanwhile. In a
@@ -301,23 +342,73 @@ struct Placer : MemoryBudget {
     if (layout.base_on_scratch() && layout.queries_on_scratch())
       training -= std::min(training / 3, working_bytes);
     const uint64_t reading = ReadingBytes(layout);
-    const uint64_t beside = BuildingBytes(layout) +
+    const uint64_t beside = BuildingBytes(layout) + sweeps.memory +
                             (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
                             (fleet.workers() > 1 ? reading : 0);
     if (taken + std::max({training, reading, beside}) > holding_bytes ||
-        products.scratch > fleet.scratch_bytes())
-      return 0;
+        products.scratch + sweeps.scratch > fleet.scratch_bytes())
+      return std::nullopt;
+    return Room{holding_bytes - taken - beside, fleet.scratch_bytes() - products.scratch - sweeps.scratch};
+  }
+
+  // How many stripes fit on a worker. It is 0 if `workers` could not hold all between them.
+  uint64_t StripesThatFit(const Layout& layout, uint32_t workers) const {
+    const std::optional<Room> room = RoomForStripes(layout, workers);
+    if (!room) return 0;
     const Room stripe = RoomOfStripe(layout);
-    uint64_t fit = std::min<uint64_t>((holding_bytes - taken - beside) / stripe.memory, layout.stripes());
-    if (stripe.scratch > 0) fit = std::min(fit, (fleet.scratch_bytes() - products.scratch) / stripe.scratch);
+    uint64_t fit = std::min<uint64_t>(room->memory / stripe.memory, layout.stripes());
+    if (stripe.scratch > 0) fit = std::min(fit, room->scratch / stripe.scratch);
     return fit >= StripesAfterLoss(layout, workers) ? fit : 0;
+  }
+
+  // What the layout leaves once a quarter of the workers are lost. It must fit then.
+  Room SpareRoom(const Layout& layout, uint32_t workers) const {
+    const Room room = *RoomForStripes(layout, Survivors(workers));
+    const Room stripe = RoomOfStripe(layout);
+    const uint64_t stripes = StripesAfterLoss(layout, Survivors(workers));
+    return {room.memory - stripes * stripe.memory, room.scratch - stripes * stripe.scratch};
+  }
+
+  void SetMostStripeRows(uint64_t rows, Layout& layout) const {
+    layout.set_most_stripe_rows(rows);
+    layout.set_most_stripe_bytes(rows * shape.row_bytes());
+  }
+
+  // Gives a join that probes what is spare: for the deal's errors, for the inbox, and for more codes.
+  void ShareOutSpare(uint32_t workers, Layout& layout) const {
+    if (layout.has_elevator() && layout.stripes() > 1) {
+      Layout roomier = layout;
+      SetMostStripeRows(layout.most_stripe_rows() * kLargestPiecedStripe, roomier);
+      roomier.set_coded_rows(roomier.most_stripe_rows());
+      if (StripesThatFit(roomier, Survivors(workers)) > 0) layout = roomier;
+    }
+    if (workers > 1 && layout.exchanges_base() && (layout.has_elevator() || HasEvenBlocks(shape))) {
+      const Room spare = SpareRoom(layout, workers);
+      const uint64_t wanted = WantedInboxBytes(layout, workers);
+      layout.set_inbox_bytes(
+          std::min(wanted, std::bit_floor((layout.has_elevator() ? spare.scratch : spare.memory) / 2)));
+      layout.set_inbox_on_scratch(layout.has_elevator());
+    }
+    if (!layout.has_elevator()) return;
+    const uint64_t held = std::min<uint64_t>(layout.stripes(), kMostSharesHeld * layout.stripes_per_worker());
+    // Long ids and excluded pairs have their bounds from what stays spare.
+    const uint64_t kept =
+        (held - std::min(held, StripesAfterLoss(layout, Survivors(workers)))) * RoomOfStripe(layout).memory +
+        (HasEvenBlocks(shape) ? 0 : holding_bytes / 6);
+    const uint64_t spare = std::max(SpareRoom(layout, workers).memory, kept + 1) - kept - 1;
+    const uint64_t wanted = held * layout.piece_rows();
+    layout.set_coded_rows(std::clamp<uint64_t>(wanted, layout.coded_rows(),
+                                               layout.coded_rows() + spare / CodeBytesPerRow(layout)));
+    layout.set_coded_rows(SizeOf("coded rows", 1, layout.coded_rows()));
+    layout.set_piece_rows(SizeOf("piece", 16, layout.piece_rows()));
   }
 
   // With two stripes on each worker, a busy stripe's holders can leave their other stripes to other workers.
   // Those do the same in turn, so the load evens out over the whole fleet.
   uint64_t StripesOf(const Arrangement& arrangement, uint32_t passes) const {
+    const auto [workers, copies, exchanges_base, values_on_scratch, stripes] = arrangement;
+    if (stripes > 0) return stripes;
     if (tuning.stripes() > 0) return tuning.stripes();
-    const auto [workers, copies, exchanges_base, values_on_scratch] = arrangement;
     const uint64_t step =
         copies == workers ? 1 : (exchanges_base && copies == 1 ? kStripesOfLoneCopies : 2) * workers / copies;
     if (!values_on_scratch) return step * fineness;
@@ -345,6 +436,7 @@ struct Placer : MemoryBudget {
         shape.like.passes > 0 ? earlier->stripes() * earlier->passes() / passes
                               : std::clamp<uint64_t>(DivideUp(shape.base_rows, passes), 1,
                                                      std::min(StripesOf(arrangement, passes), kMaxStripes));
+    layout.set_has_elevator(arrangement.values_on_scratch && shape.lists > 0 && passes == 1);
     layout.set_passes(passes);
     layout.set_stripes(stripes);
     layout.set_stripes_per_worker(std::min(stripes, DivideUp(stripes * layout.copies(), workers)));
@@ -365,11 +457,14 @@ struct Placer : MemoryBudget {
         layout.base_on_scratch() && workers >= (tuning.force_scratch() ? 2 : kFewestBundlingWorkers);
     layout.set_query_bundles(bundles ? DivideUp(shape.queries, kRangesPerBundle * layout.range_rows()) : 0);
     CutSlots(workers, layout);
+    SetMostStripeRows(StripeRows(layout), layout);
+    layout.set_piece_rows(layout.has_elevator() ? StripeRows(layout) : 0);
+    layout.set_coded_rows(layout.piece_rows());
   }
 
   std::optional<Layout> Place(const Arrangement& arrangement) const {
     if (working_bytes < kMinWorkingBytes) return std::nullopt;
-    const auto [workers, copies, exchanges_base, values_on_scratch] = arrangement;
+    const auto [workers, copies, exchanges_base, values_on_scratch, stripes] = arrangement;
     Layout layout;
     layout.set_exchanges_base(exchanges_base);
     layout.set_values_on_scratch(values_on_scratch);
@@ -388,7 +483,8 @@ struct Placer : MemoryBudget {
           (groups_queries != earlier->groups_queries() || (wanted_passes > 0 && passes != wanted_passes)))
         return false;
       for (const Overflow overflow : {kNone, kExclusions, kBase, kQueries}) {
-        if (tuning.force_scratch() && overflow != kQueries) continue;
+        // An elevator that is given its stripes has better uses for memory.
+        if ((tuning.force_scratch() || stripes > 0) && overflow != kQueries) continue;
         Arrange(arrangement, passes, groups_queries, overflow, layout);
         if (StripesThatFit(layout, Survivors(workers)) > 0) return true;
       }
@@ -406,18 +502,18 @@ struct Placer : MemoryBudget {
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
     const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);
-    const uint32_t most_passes = copies == 1 || tuning.copies() > 0 ? kMaxPasses : fewest_passes;
+    const uint32_t most_passes =
+        stripes == 0 && (copies == 1 || tuning.copies() > 0) ? kMaxPasses : fewest_passes;
     for (uint32_t passes = std::max(fewest_passes, shape.like.passes);
          !found && exchanges_base && passes <= most_passes; passes += 1 + passes / 16)
       found = fits(passes, true);
     if (!found) return std::nullopt;
+    if (shape.lists > 0 && layout.passes() == 1) ShareOutSpare(workers, layout);
 
     const auto counts = std::views::iota(1U, Survivors(workers));
     layout.set_fewest_workers(*std::ranges::partition_point(
         counts, [&](uint32_t count) { return StripesThatFit(layout, count) == 0; }));
     layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
-    layout.set_most_stripe_rows(StripeRows(layout));
-    layout.set_most_stripe_bytes(StripeRows(layout) * shape.row_bytes());
     return layout;
   }
 };
@@ -445,15 +541,15 @@ std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement&
 
 uint64_t TableBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
   const Placer placer{budget};
-  const uint64_t stripes =
-      placer.BuildingBytes(layout) + layout.stripes_per_worker() * placer.RoomOfStripe(layout).memory;
+  const uint64_t stripes = placer.BuildingBytes(layout) + placer.RoomOfSweeps(layout).memory +
+                           layout.stripes_per_worker() * placer.RoomOfStripe(layout).memory;
   return placer.ListBytes(layout) + placer.RoomOfProducts(layout, workers).memory +
          std::max(placer.ReadingBytes(layout), stripes);
 }
 
 uint64_t ScratchBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
   const Placer placer{budget};
-  return placer.RoomOfProducts(layout, Survivors(workers)).scratch +
+  return placer.RoomOfProducts(layout, Survivors(workers)).scratch + placer.RoomOfSweeps(layout).scratch +
          StripesAfterLoss(layout, Survivors(workers)) * placer.RoomOfStripe(layout).scratch;
 }
 

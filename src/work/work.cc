@@ -113,46 +113,55 @@ HeldRows Work::Hold(const std::vector<Batch>& pieces, const Selection& keys, con
 }
 
 HeldRows Work::HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const {
+  if (plan_.layout().has_elevator()) return {resources_.scratch, slot};
   return {resources_.scratch, slot, OrderOnScratch(plan_, findings, slot)};
 }
 
 BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                               std::vector<HeldRows> slots) const {
-  std::vector<Batch> loaded(slots.size());
-  pool().ParallelFor(slots.size(), [&](size_t slot) { loaded[slot] = slots[slot].Load(); });
+  // Of each slot, the first and the last column after the vectors.
+  std::vector<Batch> positions(slots.size());
+  std::vector<Batch> keys(slots.size());
+  pool().ParallelFor(slots.size(), [&](size_t slot) {
+    const Batch others = slots[slot].LoadWithoutVectors();
+    positions[slot] = KeepColumns(others, 0, 1);
+    keys[slot] = KeepColumns(others, others->num_columns() - 1, 1);
+  });
   BuiltStripe built;
-  for (size_t slot = 0; plan_.layout().exchanges_base() && slot < loaded.size(); ++slot)
-    built.counts.AddKeys(KeysOf(*loaded[slot]));
+  for (size_t slot = 0; plan_.layout().exchanges_base() && slot < keys.size(); ++slot)
+    built.counts.AddKeys(KeysOf(*keys[slot]));
+  keys.clear();
   if (final_partition != nullptr) final_partition->RequireComplete(stripe, built.counts);
   const auto chunks =
       final_partition != nullptr ? final_partition->ChunksOf(stripe) : std::span<const uint32_t>();
   for (size_t slot = 0; TakesEveryRow(plan_) && slot < chunks.size(); ++slot) {
     const RowRange& range = plan_.chunks(static_cast<int>(chunks[slot]));
-    const Rows rows{loaded.at(slot)};
+    const auto rows = ValuesOf<uint64_t>(*positions.at(slot), 0);
     Require(rows.size() == range.count() &&
-                std::ranges::all_of(rows.positions(),
-                                    [&](uint64_t row) { return row - range.first() < range.count(); }),
+                std::ranges::all_of(rows, [&](uint64_t row) { return row - range.first() < range.count(); }),
             "a stripe to have the rows of its chunks");
   }
   const uint64_t fingerprint = FingerprintOfStripe(plan_, findings, built.counts, chunks);
-  built.stripe = std::make_shared<Stripe>(plan_, stripe, std::move(slots),
-                                          WithSpares(plan_, findings, std::move(loaded)), findings, spaces_,
-                                          pool(), fingerprint);
+  built.stripe = std::make_shared<StripeLog>(plan_, stripe, std::move(slots), std::exchange(positions, {}),
+                                             fingerprint, resources_.scratch);
+  if (!plan_.layout().has_elevator()) stripes_.CodeForGood(*built.stripe, findings);
   return built;
 }
 
-Scored Work::Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const {
+Scored Work::Score(const StripeLog& stripe, const Findings& findings, Step::Kind kind,
+                   const TileInput& tile) const {
   std::atomic<uint64_t> from_store = 0;
   std::atomic<uint64_t> from_cache = 0;
   std::optional<Pool> while_wanted;
   Pool& threads = tile.is_wanted != nullptr ? while_wanted.emplace(pool(), *tile.is_wanted) : pool();
-  Scored scored =
-      stripe.Score(plan_, kind, tile, threads, [&](std::span<const StoredVector> vectors, char* out) {
-        Counters counters;
-        index_->Fetch(resources_.store, vectors, out, counters);
-        from_store += counters.bytes_read();
-        from_cache += counters.bytes_from_cache();
-      });
+  const FetchVectors fetch = [&](std::span<const StoredVector> vectors, char* out) {
+    Counters counters;
+    index_->Fetch(resources_.store, vectors, out, counters);
+    from_store += counters.bytes_read();
+    from_cache += counters.bytes_from_cache();
+  };
+  Scored scored = stripes_.Search(
+      stripe, findings, [&](const Stripe& piece) { return piece.Score(plan_, kind, tile, threads, fetch); });
   scored.fetched.set_bytes_read(from_store);
   scored.fetched.set_bytes_from_cache(from_cache);
   return scored;

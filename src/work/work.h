@@ -11,12 +11,11 @@
 
 #include "index/index_input.h"
 #include "join/block.h"
-#include "join/stripe.h"
-#include "kernel/prepare/common_spaces.h"
 #include "partition/partition.h"
 #include "partition/task_io.h"
 #include "work/needs.h"
 #include "work/solo_gate.h"
+#include "work/stripe_room.h"
 
 namespace nearjoin {
 
@@ -29,7 +28,7 @@ struct Yield {
 };
 
 struct BuiltStripe {
-  std::shared_ptr<const Stripe> stripe;
+  std::shared_ptr<const StripeLog> stripe;
   ListCounts counts;
 };
 
@@ -63,11 +62,18 @@ class Work {
   // Makes a slot of the selected rows, where the plan holds a stripe's values.
   HeldRows Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const;
   HeldRows HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const;
-  // Without the final partition, the caller must check the counts against it later.
+  // It codes the stripe unless the plan has an elevator. Without the final partition, the caller must check
+  // the counts against it later.
   BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                           std::vector<HeldRows> slots) const;
 
-  Scored Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const;
+  // These three are StripeRoom's.
+  void AdoptStripe(const StripeLog& stripe) const { stripes_.Adopt(stripe); }
+  void OpenStripe(const StripeLog& stripe, const Findings& findings) const {
+    stripes_.Open(stripe, findings);
+  }
+  Scored Score(const StripeLog& stripe, const Findings& findings, Step::Kind kind,
+               const TileInput& tile) const;
 
   // For the families of steps.
   Rows RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const;
@@ -86,7 +92,7 @@ class Work {
   Needs needs_;
   mutable ReadingRoom room_;
   mutable SoloGate large_tasks_;
-  mutable kernel::CommonSpaces spaces_;
+  mutable StripeRoom stripes_{plan_, resources_.pool};
   std::optional<IndexReader> index_;
   std::optional<IndexFiles> built_files_;
 };

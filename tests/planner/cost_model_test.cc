@@ -98,16 +98,16 @@ TEST(CostModel, AnElevatorAndItsOpenBlocksFitTheMemory) {
   EXPECT_GT(elevators, 30);
 }
 
-TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
+TEST(CostModel, OnlyQueriesThatProbeGetAnElevator) {
   const Fleet fleet = FleetOf(600, 1, 4096);
   JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
   const Layout layout = Predict(shape, fleet, {}).layout;
   EXPECT_TRUE(layout.has_elevator());
-  EXPECT_GE(layout.blocks_per_worker() * layout.block_rows(), shape.queries / fleet.workers() / 2);
   // Busy stripes can still get copies once a quarter of the workers are lost.
   EXPECT_GT(Survivors(fleet.workers()) * layout.max_stripes_per_worker(), layout.stripes());
 
-  EXPECT_FALSE(Predict(ProbingShape(1'000'000, shape.base_rows, 256, 20), fleet, {}).layout.has_elevator());
+  EXPECT_GE(uint64_t{layout.blocks_per_worker()} * layout.block_rows() * fleet.workers(), shape.queries);
+  EXPECT_GT(layout.inbox_bytes(), 0);
   shape.lists = 0;
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
 }

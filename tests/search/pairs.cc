@@ -69,6 +69,8 @@ std::vector<Shortcut> Shortcuts() {
           {"second round", kApprox, {"--nprobe"}},
           {"own list", kApprox},
           {"elevator", kApprox},
+          {"pieces", kApprox},
+          {"dropped codes", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
           {"index", kBoth, {"--match-on", "--invalid"}},

@@ -1,11 +1,9 @@
 // Chooses which stripe a holder serves next, and brings that stripe's values from scratch into memory if
-// enough queries wait for it. A few queries fetch single values instead. It changes no answer.
+// it has no codes or enough queries wait for it. A few queries fetch single values instead. It changes no
+// answer.
 //
 // It is idle, or loads a stripe's values, or stops at that stripe. It stays while tiles wait there, and then
 // goes to the stripe that has waited longest. So the busier the holder, the more it serves at each stop.
-//
-// The plan has room for one stripe's values, which a build needs too. So unless the elevator is idle, it has
-// the turn of the builds, and it gives that up for any build that waits.
 #pragma once
 
 #include <functional>
@@ -13,8 +11,7 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/worker/job_context.h"
-#include "cluster/worker/turnstile.h"
+#include "cluster/worker/findings_relay.h"
 
 namespace nearjoin {
 
@@ -22,7 +19,7 @@ class Elevator {
  public:
   // The tiles on offer for a stripe that is ready.
   struct Queue {
-    std::shared_ptr<const Stripe> stripe;
+    std::shared_ptr<const StripeLog> stripe;
     uint64_t queries = 0;
     double since = INFINITY;
     bool is_shared = false;  // Other workers hold the stripe too.
@@ -34,33 +31,29 @@ class Elevator {
     Scope::OnError on_error;
   };
 
-  Elevator(JobContext& context, Turnstile& builds, Hooks hooks)
-      : context_(context), builds_(builds), hooks_(std::move(hooks)) {}
+  Elevator(JobContext& context, const FindingsRelay& relay, Hooks hooks)
+      : context_(context), relay_(relay), hooks_(std::move(hooks)) {}
 
   // The stripe whose tiles may be claimed now, if any.
   std::optional<uint32_t> Steer(const std::map<uint32_t, Queue>& queues);
-  // Leaves its stop for a build that waits, once the tiles there have ended.
-  void GiveWay();
-  bool is_loading() const { return stop_ && !stop_->values; }
+  bool is_loading() const { return stop_ && !stop_->is_open; }
 
  private:
   struct Stop {
     uint32_t number;
-    std::weak_ptr<const Stripe> stripe;
-    Turnstile::Turn turn;
-    std::shared_ptr<const Stripe::Values> values;
+    std::weak_ptr<const StripeLog> stripe;
+    bool is_open = false;
     bool has_looked_ahead = false;
   };
 
   bool IsAt(const Queue& queue) const { return stop_ && stop_->stripe.lock() == queue.stripe; }
   bool IsWorthALoad(const Queue& queue) const;
-  bool BuildWaits() const { return builds_.demand() > (stop_ ? 1 : 0); }
-  void GoTo(uint32_t number, const std::shared_ptr<const Stripe>& stripe, Turnstile::Turn turn);
+  void GoTo(uint32_t number, const std::shared_ptr<const StripeLog>& stripe);
   // Starts the disk on the likely next stop.
   void LookAhead(const Queue& next);
 
   JobContext& context_;
-  Turnstile& builds_;
+  const FindingsRelay& relay_;
   Hooks hooks_;
   std::optional<Stop> stop_;
   Scope scope_{context_.runtime};

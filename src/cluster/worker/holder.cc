@@ -55,7 +55,7 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
   }
 }
 
-std::shared_ptr<const Stripe> Holder::StripeAt(uint32_t number) const {
+std::shared_ptr<const StripeLog> Holder::StripeAt(uint32_t number) const {
   const auto held = loaders_.find(number);
   return held == loaders_.end() ? nullptr : held->second.stripe();
 }
@@ -90,7 +90,9 @@ void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
     Ticket ticket(owner, tiles.task(), key);
     if (running_.contains(ticket) || claimed_at_.contains(ticket)) continue;
     ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
-    ticket.rides = MayRide(context_, ticket.task) && loading_.relay.findings().router;
+    const auto stripe = StripeAt(ticket.stripe);
+    ticket.rides = (MayRide(context_, ticket.task) && loading_.relay.findings().router) ||
+                   (context_.layout().has_elevator() && !(stripe && stripe->is_coded()));
     ticket.offered_at = context_.runtime.Now();
     offers_.insert(ticket);
   }
@@ -160,7 +162,6 @@ double Holder::SecondsOfQueues() const {
 }
 
 void Holder::ClaimMore() {
-  elevator_.GiveWay();
   if (offers_.empty() || !TakesTiles()) return;
   // Tiles that no other worker could score go first.
   for (const bool shared : {false, true}) {
@@ -227,7 +228,10 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
     }
   }
   if (!is_unasked) claim_latency_.Add(waited);
-  if (is_unasked && !(TakesTiles() && RoomLeft() > -kUnaskedRoom))
+  const auto is_coded = [&](const Ticket& ticket) {
+    return !StripeAt(ticket.stripe) || StripeAt(ticket.stripe)->is_coded();
+  };
+  if (is_unasked && !(TakesTiles() && RoomLeft() > -kUnaskedRoom && std::ranges::all_of(tickets, is_coded)))
     return Tell(&PeerMessage::mutable_decline, tickets);
   ShareOutRoom(tickets);
 
@@ -260,12 +264,12 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
   return scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
     scope_.Try(
         Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
-        [work = context_.work, kind = step.kind(), tile, wanted, is_own,
+        [work = context_.work, findings = loading_.relay.findings(), kind = step.kind(), tile, wanted, is_own,
          life = scope_.life()]() -> std::optional<Outcome> {
           std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
           if (!input) return std::nullopt;
           input->is_wanted = life.get();
-          Scored scored = work->Score(*tile.stripe, kind, *input);
+          Scored scored = work->Score(*tile.stripe, findings, kind, *input);
           Outcome outcome{.fetched = std::move(scored.fetched)};
           outcome.result.set_visit(tile.ticket.visit);
           outcome.result.set_stripe_fingerprint(tile.stripe->fingerprint());

@@ -17,7 +17,7 @@
 
 namespace nearjoin {
 
-using StripesByNumber = std::map<uint32_t, std::shared_ptr<const Stripe>>;
+using StripesByNumber = std::map<uint32_t, std::shared_ptr<const StripeLog>>;
 
 class Holder : public Duty {
  public:
@@ -71,7 +71,7 @@ class Holder : public Duty {
 
   struct Tile {
     Ticket ticket;
-    std::shared_ptr<const Stripe> stripe;
+    std::shared_ptr<const StripeLog> stripe;
     std::function<std::optional<TileInput>()> input;  // For any thread. Empty if the queries are damaged.
   };
 
@@ -82,7 +82,7 @@ class Holder : public Duty {
   };
 
   // Null unless it is ready.
-  std::shared_ptr<const Stripe> StripeAt(uint32_t number) const;
+  std::shared_ptr<const StripeLog> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
   // How much of the worker's queue a parcel takes: 1 if it is as large as a full tile, and otherwise less.
@@ -109,7 +109,7 @@ class Holder : public Duty {
   Intake intake_{loading_};
   std::map<uint32_t, Loader> loaders_;
   Elevator elevator_{context_,
-                     loading_.builds,
+                     loading_.relay,
                      {std::bind_front(&Holder::HasTilesOf, this),
                       [this](double seconds) {
                         if (running_.empty())

@@ -12,7 +12,14 @@ class ElevatorTest : public Trio {
  protected:
   ElevatorTest() {
     plan.mutable_layout()->set_values_on_scratch(true);
+    plan.mutable_layout()->set_has_elevator(true);
+    plan.mutable_layout()->set_piece_rows(8);
+    plan.mutable_layout()->set_coded_rows(1000);
     context.work = std::make_shared<Work>(plan, Resources{store, runtime.pool(), runtime.scratch(), nullptr});
+    elevator.emplace(context, relay.emplace(context, Findings()),
+                     Elevator::Hooks{[this](uint32_t stripe) { return with_tiles.contains(stripe); },
+                                     [this](double /*seconds*/) { ++loads; },
+                                     [this](const Error& /*error*/) { ++errors; }});
     rows = context.work->ReadChunk({}, {}).first;
     for (uint32_t stripe = 0; stripe < 3; ++stripe)
       stripes.push_back(
@@ -25,9 +32,9 @@ class ElevatorTest : public Trio {
   }
 
   std::optional<uint32_t> SteerAfterLoading() {
-    elevator.Steer(queues);
+    elevator->Steer(queues);
     runtime.Settle();
-    return elevator.Steer(queues);
+    return elevator->Steer(queues);
   }
 
   Candidates Search(uint32_t stripe) const {
@@ -36,7 +43,7 @@ class ElevatorTest : public Trio {
       tile.floors.add_merits(-INFINITY);
       tile.floors.add_id_keys(UINT64_MAX);
     }
-    return context.work->Score(*stripes[stripe], Step::SCORE, tile).candidates;
+    return context.work->Score(*stripes[stripe], {}, Step::SCORE, tile).candidates;
   }
 
   bool ReadsTheDisk(uint32_t stripe) {
@@ -47,28 +54,33 @@ class ElevatorTest : public Trio {
 
   ScriptedRuntime runtime{"holder", store};
   JobContext context{runtime, "run", [] {}};
-  Turnstile builds{runtime, 1};
+  std::optional<FindingsRelay> relay;
   std::set<uint32_t> with_tiles;
   int loads = 0;
   int errors = 0;
-  Elevator elevator{context,
-                    builds,
-                    {[this](uint32_t stripe) { return with_tiles.contains(stripe); },
-                     [this](double /*seconds*/) { ++loads; }, [this](const Error& /*error*/) { ++errors; }}};
+  std::optional<Elevator> elevator;
   Batch rows;
-  std::vector<std::shared_ptr<const Stripe>> stripes;
+  std::vector<std::shared_ptr<const StripeLog>> stripes;
   std::map<uint32_t, Elevator::Queue> queues;
 };
 
 TEST_F(ElevatorTest, AFewQueriesFetchTheirValuesAndManyHaveThemLoaded) {
   Offer(0, 1, 0);
-  EXPECT_EQ(elevator.Steer(queues), 0);
+  EXPECT_EQ(elevator->Steer(queues), std::nullopt) << "It has no codes yet.";
+  EXPECT_EQ(SteerAfterLoading(), 0);
+  queues.clear();
+  Offer(1, 1, 0);
+  EXPECT_EQ(SteerAfterLoading(), 1);
+  queues.clear();
+
+  Offer(0, 1, 0);
+  EXPECT_EQ(elevator->Steer(queues), 0);
   EXPECT_TRUE(ReadsTheDisk(0));
   const Candidates fetched = Search(0);
 
   Offer(0, 2, 0);
-  EXPECT_EQ(elevator.Steer(queues), std::nullopt);
-  EXPECT_TRUE(elevator.is_loading());
+  EXPECT_EQ(elevator->Steer(queues), std::nullopt);
+  EXPECT_TRUE(elevator->is_loading());
   EXPECT_EQ(SteerAfterLoading(), 0);
   EXPECT_FALSE(ReadsTheDisk(0));
   EXPECT_EQ(fetched.size(), 8);
@@ -100,30 +112,11 @@ TEST_F(ElevatorTest, AStripeThatNoOtherWorkerHoldsGoesFirst) {
   EXPECT_EQ(SteerAfterLoading(), 1);
 }
 
-TEST_F(ElevatorTest, ABuildGetsItsRoomAndOneThatNeverEndsHoldsUpNoTile) {
-  Offer(0, 2, 0);
-  EXPECT_EQ(SteerAfterLoading(), 0);
-  with_tiles = {0};
-  Turnstile::Turn build;
-  const Scope builder(runtime);
-  builds.Enter(builder, [&](Turnstile::Turn turn) { build = std::move(turn); });
-  elevator.GiveWay();
-  EXPECT_EQ(SteerAfterLoading(), std::nullopt);
-  EXPECT_FALSE(build);
-
-  with_tiles.clear();
-  elevator.GiveWay();
-  EXPECT_EQ(SteerAfterLoading(), 0);
-  EXPECT_TRUE(build);
-  EXPECT_TRUE(ReadsTheDisk(0));
-}
-
 TEST_F(ElevatorTest, ALoadThatFailsIsReportedAndTriedAgain) {
   Offer(0, 2, 0);
-  elevator.Steer(queues);
+  elevator->Steer(queues);
   runtime.FailNextWork(Error(ErrorKind::kUnavailable, "no files left"));
   EXPECT_EQ(errors, 1);
-  EXPECT_EQ(builds.demand(), 0);
   EXPECT_EQ(SteerAfterLoading(), 0);
   EXPECT_FALSE(ReadsTheDisk(0));
 }

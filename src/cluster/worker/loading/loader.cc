@@ -14,8 +14,8 @@ constexpr double kTilePollSeconds = 0.002;
 
 }  // namespace
 
-Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::shared_ptr<const Stripe> kept,
-               std::function<void()> on_ready)
+Loader::Loader(Loading& loading, Intake& intake, const Holding& holding,
+               std::shared_ptr<const StripeLog> kept, std::function<void()> on_ready)
     : loading_(loading),
       intake_(intake),
       number_(holding.stripe()),
@@ -23,6 +23,7 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
                    holding.sources().begin() + std::min(kPeersToTry, holding.sources_size())),
       on_ready_(std::move(on_ready)),
       kept_(std::move(kept)) {
+  if (kept_) context_.work->AdoptStripe(*kept_);
   if (KeptOneFits()) {
     stripe_ = std::move(kept_);
     return;
@@ -100,11 +101,12 @@ Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Turn turn) {
   build_turn_ = std::move(turn);
   // Tiles that are on their way go first. Behind the build they would seem late, and be scored twice.
   const double deadline = context_.runtime.Now() + kTickSeconds;
-  while (loading_.awaits_tiles() && context_.runtime.Now() < deadline)
+  const bool codes = !context_.layout().has_elevator();
+  while (codes && loading_.awaits_tiles() && context_.runtime.Now() < deadline)
     co_await scope_.Sleep(kTilePollSeconds);
   const auto final_partition = has_final_cuts() ? loading_.relay.partition() : nullptr;
   scope_.Persist(
-      context_.Cost(context_.layout().stripe_seconds()),
+      codes ? context_.Cost(context_.layout().stripe_seconds()) : 0,
       [work = context_.work, final_partition, findings = loading_.relay.findings(), number = number_, slots] {
         return work->BuildStripe(final_partition.get(), findings, number, slots);
       },
@@ -118,7 +120,7 @@ Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Turn turn) {
         build_fails_ = true;  // The worker's other stripes must not wait for a build that keeps failing.
         report(error);
       },
-      Scope::Lane::kCompute);
+      codes ? Scope::Lane::kCompute : Scope::Lane::kStore);
 }
 
 void Loader::Check(const BuiltStripe& built) {
@@ -131,7 +133,7 @@ void Loader::Check(const BuiltStripe& built) {
       std::bind_front(&Loader::Finish, this), context_.OnError());
 }
 
-void Loader::Finish(std::shared_ptr<const Stripe> stripe) {
+void Loader::Finish(std::shared_ptr<const StripeLog> stripe) {
   stripe_ = std::move(stripe);
   for (const auto& [caller, slot] : std::exchange(early_, {})) OnQuestion(caller, slot);
   on_ready_();

@@ -17,13 +17,13 @@ class Loader {
  public:
   // `kept` is the stripe, if an earlier job left it here. It is loaded again unless it has the fingerprint
   // that this job expects.
-  Loader(Loading& loading, Intake& intake, const Holding& holding, std::shared_ptr<const Stripe> kept,
+  Loader(Loading& loading, Intake& intake, const Holding& holding, std::shared_ptr<const StripeLog> kept,
          std::function<void()> on_ready);
 
   // Null until it is ready.
-  const std::shared_ptr<const Stripe>& stripe() const { return stripe_; }
+  const std::shared_ptr<const StripeLog>& stripe() const { return stripe_; }
   // That, or the kept one that is yet to be checked.
-  const std::shared_ptr<const Stripe>& built() const { return stripe_ ? stripe_ : kept_; }
+  const std::shared_ptr<const StripeLog>& built() const { return stripe_ ? stripe_ : kept_; }
 
   // All its rows are here, and it has the worker's cores or is waiting for them.
   bool is_building() const { return build_turn_ && !build_fails_; }
@@ -40,7 +40,7 @@ class Loader {
   bool FitsItsRoom() const;
   Detached Build(std::vector<HeldRows> slots, Turnstile::Turn turn);
   void Check(const BuiltStripe& built);
-  void Finish(std::shared_ptr<const Stripe> stripe);
+  void Finish(std::shared_ptr<const StripeLog> stripe);
 
   Loading& loading_;
   JobContext& context_ = loading_.context;
@@ -52,7 +52,7 @@ class Loader {
   const uint64_t edition_ = context_.runtime.Random();
   std::vector<std::pair<Caller, uint32_t>> early_;  // Questions that came before the slots were known.
 
-  std::shared_ptr<const Stripe> kept_;
+  std::shared_ptr<const StripeLog> kept_;
   uint64_t cuts_ = 0;
   std::unique_ptr<Supply> supply_;
   std::optional<Scope> cuts_scope_;
@@ -60,7 +60,7 @@ class Loader {
   std::vector<HeldRows> unbuilt_;
   Turnstile::Turn build_turn_;
   std::optional<BuiltStripe> unchecked_;
-  std::shared_ptr<const Stripe> stripe_;
+  std::shared_ptr<const StripeLog> stripe_;
 
   bool build_fails_ = false;
   Scope scope_{context_.runtime};
