@@ -82,6 +82,7 @@ class JoinOptions(_BaseOptions, total=False):
     approx: bool | None
     recall: float | None
     nprobe: int | None
+    calibrate_on: Literal["quarter", "all"] | None
     index: Location | None
 
     stripes: int | None

@@ -270,6 +270,14 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
       ->transform(AtLeastOne())
       ->needs(approx)
       ->excludes(recall);
+  static const std::map<std::string, JobSpec::CalibrateOn> kShares{{"quarter", JobSpec::QUARTER},
+                                                                   {"all", JobSpec::ALL}};
+  approximate
+      .Option<std::string>("--calibrate-on", "quarter|all",
+                           "The part of the base that tells how far to probe (default: by its size)",
+                           [&spec](const std::string& name) { spec.set_calibrate_on(kShares.at(name)); })
+      ->transform(CLI::IsMember(kShares).description(""))
+      ->needs(approx);
   approximate.Text("--index", "INDEX", "An index of the base, from `nearjoin index`", *spec.mutable_index())
       ->transform(RecordedUrl());
   AddListOptions(approximate, spec);

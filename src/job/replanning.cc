@@ -136,6 +136,15 @@ std::optional<Plan> Replan(Store& store, const Plan& plan, const Progress& progr
   return Ledger(store, plan.state_url()).StoreRevision(std::move(*best));
 }
 
+Plan Amend(Store& store, const Plan& plan, const Amendment& amendment) {
+  Plan next = plan;
+  BeginRevision(next);
+  next.mutable_approx()->mutable_amendment()->MergeFrom(amendment);
+  next.clear_steps();
+  LayOut(next);
+  return Ledger(store, plan.state_url()).StoreRevision(std::move(next));
+}
+
 bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   if (plan.partition_schema().empty() || plan.has_opening()) return false;
   Plan revised = plan;

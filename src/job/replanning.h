@@ -40,6 +40,9 @@ bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_t
 std::optional<Plan> Replan(Store& store, const Plan& plan, const Progress& progress,
                            std::span<const Machine> machines, double waited_seconds);
 
+// Stores the plan's next revision, which has the amendment and inherits nothing, and returns it.
+Plan Amend(Store& store, const Plan& plan, const Amendment& amendment);
+
 // Whichever job first commits a column decides its type. Stores the plan's next revision, and returns true,
 // if one has given the table other types than those of the plan. Throws kUsage if the result cannot take
 // them.

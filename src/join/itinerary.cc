@@ -12,6 +12,7 @@
 #include "kernel/search.h"
 #include "partition/assignment.h"
 #include "partition/large_keys.h"
+#include "partition/quarter.h"
 #include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -416,7 +417,7 @@ std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   const bool probes = journey.findings.router && kind != Step::ANSWER_SAMPLE;
   if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS) return std::make_shared<Nowhere>();
   if (probes) return std::make_shared<Probed>(std::move(journey), pool);
-  if (kind == Step::ANSWER_SAMPLE && !RulesOutRows(journey.plan))
+  if (kind == Step::ANSWER_SAMPLE && !RulesOutRows(journey.plan) && !UsesQuarter(journey.plan))
     return std::make_shared<Sampled>(journey, pool);
   // The sample's keys are random, so they do not say which list a query is in.
   if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)

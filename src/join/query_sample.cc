@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <format>
 #include <numeric>
 #include <utility>
 
 #include "base/arrow_status.h"
 #include "base/choices.h"
+#include "base/count_up.h"
 #include "ivf/calibration.h"
 #include "ivf/limits.h"
 #include "ivf/sizing.h"
@@ -15,6 +17,7 @@
 #include "join/score_bounds.h"
 #include "join/stripe.h"
 #include "partition/assignment.h"
+#include "partition/quarter.h"
 #include "partition/small_batch.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
@@ -27,6 +30,10 @@ constexpr uint64_t kQueriesPerHeldOut = 4;
 constexpr uint64_t kEnoughHeldOut = 1024;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
+// A rule from few queries is uncertain by less than this factor.
+constexpr double kWastefulFactor = 1.5;
+// Beginning again costs as much as so many pairs for each row of the base.
+constexpr double kPairsToBeginAgain = 20'000;
 // One task holds them all, several times over.
 constexpr uint64_t kMostSampledMatches = 160 << 10;
 
@@ -79,28 +86,79 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
           static_cast<size_t>(lists.value_length(query))};
 }
 
-// Some of the answers, as the calibration takes them. They outlive it.
-struct Answered {
-  Answered(const Plan& plan, const Batch& answers, const std::vector<uint32_t>& chosen)
-      : truth{.queries = Rows{answers}.vectors(),
-              .rows = chosen,
-              .sought_share = plan.spec().k() / static_cast<double>(ExpectedMatches(plan.base()))} {
-    for (const uint32_t query : chosen) {
-      truth.lists.Append(OfQuery<uint32_t>(*answers, kNeighbourLists, query));
-      truth.floors.push_back(ValuesOf<double>(*answers, kFloor)[query]);
-      truth.twin_lists.Append(OfQuery<uint32_t>(*answers, kTwinLists, query));
-      std::vector<Guess> guesses;
-      std::ranges::transform(OfQuery<double>(*answers, kEstimates, query),
-                             OfQuery<double>(*answers, kDeviations, query), std::back_inserter(guesses),
-                             [](double estimate, double deviation) { return Guess{estimate, deviation}; });
-      truth.guesses.Append(guesses);
+// The held-out answers or the others, as the calibration takes them. They outlive it.
+ivf::Truth TruthOf(bool held_out, const Plan& plan, const Batch& answers) {
+  ivf::Truth truth{.queries = Rows{answers}.vectors(),
+                   .sought_share = plan.spec().k() / static_cast<double>(ExpectedMatches(plan.base()))};
+  for (const uint32_t query : OrderOf(KeysOf(*answers))) {
+    if (IsHeldOut(plan, KeysOf(*answers)[query]) != held_out) continue;
+    const auto lists = OfQuery<uint32_t>(*answers, kNeighbourLists, query);
+    const double floor = ValuesOf<double>(*answers, kFloor)[query];
+    // A query that has no direction, or that may have no row, says nothing about probing.
+    if (ivf::HasNoDirection(truth.queries.Slice(query, 1), MetricOf(plan.spec()))) {
+      truth.exact_queries += lists.empty() ? 0 : 1;
+      continue;
     }
-    if (truth.twin_lists.values.empty()) truth.twin_lists = {};
-    if (truth.guesses.values.empty()) truth.guesses = {};
+    if (lists.empty() && !std::isfinite(floor)) continue;
+    truth.rows.push_back(query);
+    truth.lists.Append(lists);
+    truth.floors.push_back(floor);
+    truth.twin_lists.Append(OfQuery<uint32_t>(*answers, kTwinLists, query));
+    std::vector<Guess> guesses;
+    std::ranges::transform(OfQuery<double>(*answers, kEstimates, query),
+                           OfQuery<double>(*answers, kDeviations, query), std::back_inserter(guesses),
+                           [](double estimate, double deviation) { return Guess{estimate, deviation}; });
+    truth.guesses.Append(guesses);
   }
+  if (truth.twin_lists.values.empty()) truth.twin_lists = {};
+  if (truth.guesses.values.empty()) truth.guesses = {};
+  return truth;
+}
 
-  ivf::Truth truth;
-};
+Probing NoRule(std::string reason) {
+  Probing probing;
+  probing.set_method_reason(std::move(reason));
+  *probing.mutable_recall() = FullRecall();
+  return probing;
+}
+
+// Queries without a match say nothing about where the others' matches lie, so there may be no rule.
+std::optional<ProbeRule> RuleFor(const Plan& plan, const Findings& findings, const ivf::Truth& truth,
+                                 Pool& pool) {
+  const JobSpec& spec = plan.spec();
+  ProbeRule rule;
+  rule.set_sampled_rows(RowsToMeet(spec, findings.trained->stored()));
+  rule.set_nprobe(spec.nprobe());
+  if (spec.nprobe() > 0) return rule;
+  if (truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return std::nullopt;
+  return ivf::Calibrate(findings.lists(), MetricOf(spec), truth, spec.recall(), rule, pool);
+}
+
+ivf::Quality QualityOf(const Plan& plan, const Findings& findings, ivf::Truth truth, const ProbeRule& rule,
+                       Pool& pool) {
+  if (truth.rows.size() + truth.exact_queries == 0) return {};
+  truth.own_lists = OwnLists(plan, truth.queries, findings, pool);
+  return ivf::Evaluate(findings.lists(), MetricOf(plan.spec()), truth, rule, pool);
+}
+
+Probing Judged(const JobSpec& spec, const Lists& lists, ProbeRule rule, const ivf::Quality& quality) {
+  if (spec.nprobe() == 0 && !PaysInMethod("probing", quality.share <= kLargestShare))
+    return NoRule(std::format("the recall would need {:.0f}% of the base", 100 * quality.share));
+  if (spec.nprobe() == 0 && ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))
+    return NoRule(std::format("held-out queries got a recall of only {:.3f}", quality.mean_recall));
+  // With no match to measure it on, the recall is unknown, unless every list is probed.
+  const double unmeasured = spec.nprobe() >= lists.tree().leaves() ? 1 : NAN;
+  Probing probing;
+  Recall& recall = *probing.mutable_recall();
+  recall.set_mean(quality.queries > 0 ? quality.mean_recall : unmeasured);
+  recall.set_worst_tenth(quality.queries > 0 ? quality.worst_tenth_recall : unmeasured);
+  recall.set_sample_queries(quality.queries);
+  recall.set_mean_probes(quality.mean_probes);
+  recall.set_lists(lists.tree().leaves());
+  probing.set_mean_probes(quality.mean_probes);
+  *probing.mutable_rule() = std::move(rule);
+  return probing;
+}
 
 }  // namespace
 
@@ -145,6 +203,28 @@ bool IsHeldOut(const Plan& plan, uint64_t key) {
   return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(ExpectedSampleSize(plan)) == 0;
 }
 
+std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys) {
+  std::vector<uint32_t> rows = CountUpTo(keys.size());
+  std::erase_if(rows, [&](uint32_t row) { return IsHeldOut(plan, keys[row]) != held_out; });
+  return rows;
+}
+
+uint32_t NeighboursOfSampled(const Plan& plan, bool is_held_out) {
+  return UsesQuarter(plan) && !is_held_out ? DivideUp(plan.spec().k(), 4U) : NeighboursSought(plan.spec());
+}
+
+void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64_t> positions,
+                   Search& search) {
+  if (!UsesQuarter(plan)) return;
+  NoteShortcut("quarter on stripes");
+  std::vector<bool> is_held_out;
+  for (const uint64_t query : queries.positions())
+    is_held_out.push_back(IsHeldOut(plan, SampleKey(plan, query)));
+  search.excluded = [=, &plan, others = search.excluded](uint32_t query, uint32_t row) {
+    return (!is_held_out[query] && !IsInQuarter(plan, positions[row])) || (others && others(query, row));
+  };
+}
+
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
   return NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0);
 }
@@ -154,13 +234,15 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
   const Candidates& best = block.best;
   const std::vector<double> thresholds = ThresholdsOf(plan, block.queries);
   const size_t most_kept = DivideUp(kMostSampledMatches, ExpectedSampleSize(plan));
+  const auto keys = KeysOf(*block.queries.batch);
   Ragged<uint32_t> matches;
   std::vector<double> floors;
   std::vector<uint64_t> hashes;
   for (size_t query = 0; query < best.queries(); ++query) {
-    const auto own = MeritsOf(best, query);
+    const size_t sought = NeighboursOfSampled(plan, IsHeldOut(plan, keys[query]));
+    const auto own = MeritsOf(best, query).first(std::min(sought, MeritsOf(best, query).size()));
     const double threshold = thresholds[query];
-    floors.push_back(own.size() < NeighboursSought(spec) ? threshold : std::max(threshold, own.back()));
+    floors.push_back(own.size() < sought ? threshold : std::max(threshold, own.back()));
     const size_t count = MatchesAmong(own, spec.k(), threshold).size();
     hashes.push_back(HashOfScores(own.first(count)));
     const size_t kept = std::min(count, most_kept);
@@ -168,7 +250,6 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
       matches.values.push_back(best.offsets[query] + (2 * i + 1) * count / (2 * kept));
     matches.offsets.push_back(matches.values.size());
   }
-  const auto keys = KeysOf(*block.queries.batch);
   return WithKeys(
       ToBatch({block.queries.batch->column(Rows::kVector),
                ByQuery(matches, best.Column<uint32_t>(Candidates::kList)), ToArray(std::move(floors)),
@@ -178,64 +259,36 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
       {keys.begin(), keys.end()});
 }
 
-Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool,
-                  Recall& recall) {
-  const StoredLists& stored = findings.trained->stored();
-  const JobSpec& spec = plan.spec();
-  const Metric metric = MetricOf(spec);
-  std::vector<uint32_t> seen;
-  std::vector<uint32_t> held_out;
-  size_t exact_queries = 0;
-  for (const uint32_t query : OrderOf(KeysOf(*answers))) {
-    const bool has_match = !OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty();
-    const bool is_held_out = IsHeldOut(plan, KeysOf(*answers)[query]);
-    // A query that has no direction, or that may have no row, says nothing about probing.
-    if (ivf::HasNoDirection(Rows{answers}.vectors().Slice(query, 1), metric)) {
-      exact_queries += has_match && is_held_out ? 1 : 0;
-    } else if (has_match || std::isfinite(ValuesOf<double>(*answers, kFloor)[query])) {
-      (is_held_out ? held_out : seen).push_back(query);
-    }
-  }
-
-  const Lists& lists = stored.lists();
-  ProbeRule rule;
-  rule.set_sampled_rows(RowsToMeet(spec, stored));
-  recall = FullRecall();
-  Answered measuring(plan, answers, held_out);
-  measuring.truth.exact_queries = exact_queries;
-  measuring.truth.own_lists = OwnLists(plan, measuring.truth.queries, findings, pool);
-  if (spec.nprobe() > 0) {
-    rule.set_nprobe(spec.nprobe());
-  } else {
-    // Queries without a match say nothing about where the others' matches lie.
-    const Answered calibrating(plan, answers, seen);
-    if (calibrating.truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return {};
-    rule = ivf::Calibrate(lists, metric, calibrating.truth, spec.recall(), rule, pool);
-  }
-  const ivf::Quality quality = held_out.size() + exact_queries == 0
-                                   ? ivf::Quality()
-                                   : ivf::Evaluate(lists, metric, measuring.truth, rule, pool);
-  if (spec.nprobe() == 0 && (!PaysInMethod("probing", quality.share <= kLargestShare) ||
-                             ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))) {
-    return {};
-  }
-  // With no match to measure it on, the recall is unknown, unless every list is probed.
-  const double unmeasured = spec.nprobe() >= lists.tree().leaves() ? 1 : NAN;
-  recall.set_mean(quality.queries > 0 ? quality.mean_recall : unmeasured);
-  recall.set_worst_tenth(quality.queries > 0 ? quality.worst_tenth_recall : unmeasured);
-  recall.set_sample_queries(quality.queries);
-  recall.set_mean_probes(quality.mean_probes);
-  Probing probing;
-  probing.set_mean_probes(quality.mean_probes);
-  recall.set_lists(lists.tree().leaves());
-  *probing.mutable_rule() = std::move(rule);
-  if (!MayRunShort(plan)) return probing;
+Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
+  const ivf::Truth seen = TruthOf(/*held_out=*/false, plan, answers);
+  const std::optional<ProbeRule> rule = RuleFor(plan, findings, seen, pool);
+  if (!rule)
+    return NoRule(std::format("only {} sampled queries have a match, too few to vouch for a recall",
+                              seen.CountMatched()));
+  const ivf::Truth measuring = UsesQuarter(plan) ? seen : TruthOf(/*held_out=*/true, plan, answers);
+  const ivf::Quality quality = QualityOf(plan, findings, measuring, *rule, pool);
+  Probing probing = Judged(plan.spec(), findings.lists(), *rule, quality);
+  if (!probing.has_rule() || !MayRunShort(plan)) return probing;
   for (const auto& [number, from_lists] : quality.shortfalls) {
-    probing.add_doubted_keys(KeysOf(*answers)[held_out[number]]);
-    probing.add_doubted_answers(ValuesOf<uint64_t>(*answers, kHashOfScores)[held_out[number]]);
+    probing.add_doubted_keys(KeysOf(*answers)[measuring.rows[number]]);
+    probing.add_doubted_answers(ValuesOf<uint64_t>(*answers, kHashOfScores)[measuring.rows[number]]);
     probing.add_doubted_recalls(from_lists);
   }
   return probing;
+}
+
+Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
+  const ivf::Truth truth = TruthOf(/*held_out=*/true, plan, answers);
+  const ProbeRule& rule = findings.probing->rule();
+  const ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
+  const std::optional<ProbeRule> own = RuleFor(plan, findings, truth, pool);
+  const double share = own ? QualityOf(plan, findings, truth, *own, pool).share : quality.share;
+  const double wasted_pairs = (quality.share - share) * static_cast<double>(ExpectedMatches(plan.queries()));
+  if (!PaysInMethod("trusted quarter",
+                    quality.share <= kWastefulFactor * share || wasted_pairs <= kPairsToBeginAgain))
+    return NoRule(
+        std::format("queries would meet {:.1f} times the rows that they need", quality.share / share));
+  return Judged(plan.spec(), findings.lists(), rule, quality);
 }
 
 void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, Receipt& receipt) {

@@ -5,6 +5,7 @@
 
 #include "base/pool.h"
 #include "join/block.h"
+#include "kernel/search.h"
 
 namespace nearjoin {
 
@@ -13,6 +14,14 @@ Batch SampleOf(const Plan& plan, const Rows& queries);
 // Whether the sampled query with this key measures the recall, and has no say in how far to probe.
 bool IsHeldOut(const Plan& plan, uint64_t key);
 uint64_t QueriesPerHeldOut(uint64_t sampled);
+// The numbers of the keys that are, or else of the others.
+std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys);
+
+// Under a quarter, a calibrating query may have only its rows, of which a quarter of k stand for all k.
+uint32_t NeighboursOfSampled(const Plan& plan, bool is_held_out);
+// Adds that to the exclusions of a search for these queries among rows with these positions.
+void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64_t> positions,
+                   Search& search);
 
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
@@ -24,10 +33,13 @@ uint64_t MostSampledQueries(const Plan& plan);
 // A row for each query of a block of the sample, once it has met every stripe.
 Batch AnswersOf(const Plan& plan, const Block& block);
 
-// Finds the rule from most of the answers, and measures its recall on the others. There is no rule,
-// and the join is exact, where probing would save nothing or the answers cannot vouch for the recall.
-Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool,
-                  Recall& recall);
+// Finds the rule from the calibrating queries' answers. The held-out ones measure its recall, or under a
+// quarter the same ones. There is no rule where probing would save nothing or the answers cannot vouch for
+// the recall.
+Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
+// Measures the rule from a quarter on the held-out queries. The result has none if it falls short, or if one
+// from all rows would be quicker by more than it takes to begin again.
+Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
 
 // The answers cannot tell which queries will run short, and so meet every row. A finished block reports those
 // of the doubted queries that have their true scores, and the job's recall counts them as whole.

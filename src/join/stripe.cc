@@ -11,6 +11,7 @@
 #include "exchange/keys.h"
 #include "join/block.h"
 #include "join/id_room.h"
+#include "join/query_sample.h"
 #include "join/ranked_condition.h"
 #include "join/row_filter.h"
 #include "join/score_bounds.h"
@@ -247,6 +248,7 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
     search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
   }
+  if (kind == Step::ANSWER_SAMPLE) KeepToQuarter(plan, queries, positions(), search);
   if (!tile.errors.empty()) return Doubt(plan, tile, search, pool);
   Hits hits = coded_shard_ ? coded_shard_->Find(search, fetch, pool) : Find(plan, queries, search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);

@@ -32,6 +32,8 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
         std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
     if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
       more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
+  } else if (kind == Step::SHARE_SAMPLE) {
+    more.sample = UnsealBatch(std::string(BytesIn(*found)), /*identity=*/0);
   } else if (kind == Step::CALIBRATE) {
     more.probing = std::make_shared<const Probing>(Parse<Probing>(found));
     if (more.probing->has_rule()) {

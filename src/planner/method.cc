@@ -11,7 +11,9 @@
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
 #include "partition/assignment.h"
+#include "partition/base_sample.h"
 #include "partition/large_keys.h"
+#include "partition/quarter.h"
 #include "partition/small_batch.h"
 #include "partition/stretches.h"
 #include "plan/shortcuts.h"
@@ -40,6 +42,12 @@ constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
 constexpr uint64_t kMostExactQueriesForCodes = 2048;
 constexpr uint64_t kBytesWorthARequest = 2 * kMiB;    // To S3.
 constexpr uint64_t kBytesWorthACacheMiss = 32 << 10;  // On a file system. Several share one piece.
+// A smaller base is read too soon to hide anything behind it.
+constexpr uint64_t kFewestBytesForQuarter = 64 * 1024 * kMiB;
+constexpr uint32_t kLeastKForQuarter = 8;
+// Each worker keeps the sample, and some answers for each of its chunks.
+constexpr uint32_t kLargestKForQuarter = 128;
+constexpr uint64_t kMostSharedSampleBytes = 64 * kMiB;
 
 bool MayApproximate(const Plan& plan) {
   return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
@@ -53,18 +61,8 @@ uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
   return ivf::ListsFor(spec.lists(), queries, rows);
 }
 
-// Real embeddings need many times the probes of clear clusters, which changes a large job's layout and time.
-// They are also best sieved, which takes long lists.
-void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
-  const double pairs = static_cast<double>(ExpectedMatches(plan.queries())) *
-                       static_cast<double>(ExpectedMatches(plan.base()));
-  if (!MaySieve(plan)) return;
-  const JobSpec& spec = plan.spec();
-  const uint32_t fewer = ivf::ListsToSieve(ExpectedMatches(plan.base()), spec.recall());
-  const bool may_lengthen =
-      spec.lists() == 0 && spec.index().empty() && 9 * fewer < 8 * plan.approx().lists();
-  if (pairs < (may_lengthen ? kFewestPairsToTryLongerLists : kFewestPairsToGlance)) return;
-  const Snapshot& base = plan.base();
+// Some stretches from all over the base.
+std::vector<Batch> Glance(Store& store, const Snapshot& base, Pool& store_pool) {
   const std::vector<RowRange> stretches = Stretches(base, kGlancedStretches);
   std::vector<Batch> pieces(stretches.size());
   store_pool.ParallelFor(pieces.size(), [&](size_t piece) {
@@ -75,7 +73,24 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
     const Reading reading(ReadingRoom::ForPlanning(), base.spec().url());
     pieces[piece] = ReadRows(store, base, range, /*attributes=*/0).batch;
   });
-  const Rows rows{Concatenate(pieces)};
+  return pieces;
+}
+
+using Glancer = std::function<const std::vector<Batch>&()>;
+
+// Real embeddings need many times the probes of clear clusters, which changes a large job's layout and time.
+// They are also best sieved, which takes long lists.
+void GuessProbes(Plan& plan, const Glancer& glance, Pool& store_pool) {
+  const double pairs = static_cast<double>(ExpectedMatches(plan.queries())) *
+                       static_cast<double>(ExpectedMatches(plan.base()));
+  if (!MaySieve(plan)) return;
+  const JobSpec& spec = plan.spec();
+  const uint32_t fewer = ivf::ListsToSieve(ExpectedMatches(plan.base()), spec.recall());
+  const bool may_lengthen =
+      spec.lists() == 0 && spec.index().empty() && 9 * fewer < 8 * plan.approx().lists();
+  if (pairs < (may_lengthen ? kFewestPairsToTryLongerLists : kFewestPairsToGlance)) return;
+  const Snapshot& base = plan.base();
+  const Rows rows{Concatenate(glance())};
   if (rows.size() < kFewestGlancedRows) return;
   const double probes = ivf::LikelyProbes(rows.vectors(), may_lengthen ? fewer : plan.approx().lists(),
                                           MetricOf(spec), store_pool);
@@ -126,6 +141,19 @@ bool ProbingPaysInSmallBatch(const Plan& plan) {
          ExpectedMatches(plan.base()) >= kFewestRowsToProbeForSmallBatch;
 }
 
+// Under a threshold or a filter on pairs, the matches in a quarter do not stand for all.
+bool QuarterServes(const Plan& plan, const Glancer& glance, Pool& store_pool) {
+  const JobSpec& spec = plan.spec();
+  if (spec.calibrate_on() == JobSpec::ALL || spec.nprobe() > 0 || HasThreshold(spec) ||
+      !AllowsAllPairs(spec) || plan.approx().has_index() || spec.k() > kLargestKForQuarter ||
+      MostSampledQueries(plan) * SampledRowBytes(plan.queries()) > kMostSharedSampleBytes)
+    return false;
+  const bool is_large = ExpectedMatches(plan.base()) * SampledRowBytes(plan.base()) >= kFewestBytesForQuarter;
+  return spec.calibrate_on() == JobSpec::QUARTER ||
+         (PaysInMethod("quarter", is_large && spec.k() >= kLeastKForQuarter) &&
+          !AreNeighboursAdjacent(glance(), MetricOf(spec), store_pool));
+}
+
 }  // namespace
 
 uint32_t ListsToTrain(const Plan& plan) {
@@ -149,7 +177,14 @@ void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& in
   plan.mutable_approx()->set_lists(input || is_outdated ? index->manifest.lists() : lists);
   // Otherwise the join trains as many lists itself.
   if (has_lists) *plan.mutable_approx()->mutable_index() = *std::move(input);
-  GlanceAtBase(store, plan, store_pool);
+  std::vector<Batch> glanced;
+  const Glancer glance = [&]() -> const auto& {
+    return glanced.empty() ? glanced = Glance(store, plan.base(), store_pool) : glanced;
+  };
+  GuessProbes(plan, glance, store_pool);
+  if (!QuarterServes(plan, glance, store_pool)) return;
+  const std::vector<RowRange> quarter = ChooseQuarter(plan.base(), plan.spec().seed());
+  plan.mutable_approx()->mutable_quarter()->Assign(quarter.begin(), quarter.end());
 }
 
 bool CodesPay(const Plan& plan, const Fleet& fleet) {

@@ -34,7 +34,7 @@ Plan AboutRows(Plan plan) {
   Except(layout, {"copies", "stripes_per_worker", "max_stripes_per_worker", "fewest_workers", "most_workers",
                   "homes", "loans", "tile_seconds", "stripe_seconds"});
   Except(layout, {"loads_per_worker", "slots_per_stripe", "reads_per_worker", "reads_per_fleet",
-                  "query_bundles", "id_partitions", "exclusion_partitions"});
+                  "query_bundles", "answers_at_readers", "id_partitions", "exclusion_partitions"});
   Except(layout, {"blocks_per_worker", "span_rows", "tiles_per_worker", "tiles_per_block", "round_growth",
                   "part_bytes"});
   Except(layout, {"queries_on_scratch", "exclusions_on_scratch", "base_on_scratch", "values_on_scratch",
@@ -59,7 +59,8 @@ std::string AboutBlocks(const Plan& plan) {
 
 std::string AboutStripes(const Plan& plan) {
   Plan about = AboutRows(plan);
-  Except(about, {"queries", "query_ranges", "exclusions"});
+  Except(about, {"queries", "query_ranges", "exclusions", "method_reason"});
+  if (about.has_approx()) Except(*about.mutable_approx(), {"quarter", "amendment"});
   Layout& layout = *about.mutable_layout();
   Except(layout, {"groups_queries", "block_rows", "passes", "most_stripe_bytes"});
   if (!layout.exchanges_base()) Except(layout, {"arranging_lists", "deals_early", "runs_per_stripe"});
@@ -74,7 +75,7 @@ std::string AboutStripes(const Plan& plan) {
          {"stripes", "copies", "block_rows", "passes", "stripe_by", "force_scratch", "opens_on_workers"});
   // Tiles bring these along. What they change in a stripe is put back below.
   Except(spec, {"exclude", "exclude_scan", "exclude_where", "keep_unmatched", "min_score", "max_distance",
-                "recall"});
+                "recall", "calibrate_on"});
   spec.set_nprobe(MaySieve(plan) ? 0 : 1);
   if (MaySpill(plan)) spec.set_recall(plan.spec().recall());
   if (plan.has_approx()) spec.set_min_score(ThresholdOf(plan.spec()));

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "index/index_planner.h"
+#include "partition/quarter.h"
 #include "partition/row_weights.h"
 #include "planner/index_layout.h"
+#include "planner/sameness.h"
 #include "table/snapshot.h"
 #include "work/steps/family.h"
 
@@ -16,12 +18,15 @@ void CutTables(Plan& plan) {
   const IndexInput* index = IndexOf(plan);
   auto chunks = StripesAreRuns(plan) || (index != nullptr && !plan.fleet().caches().empty())
                     ? CutFiles(index->table(), layout.chunk_rows())
-                    : CutRanges(index != nullptr ? index->table() : plan.base(), layout.chunk_rows());
+                    : CutRanges(index != nullptr ? index->table() : plan.base(), layout.chunk_rows(),
+                                BordersOfQuarter(plan));
   chunks = RowWeights(plan).Cut(chunks, layout.chunk_rows());
   // Tables are often sorted, and an index always is. Shuffled, the first chunks are a fair sample, and
   // dealing chunks in turn cannot give one stripe the same lists again and again.
   if ((index != nullptr || layout.deals_early()) && !StripesAreRuns(plan))
     std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
+  std::ranges::stable_partition(chunks,
+                                [&](const RowRange& chunk) { return IsInQuarter(plan, chunk.first()); });
   plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
   const auto ranges = CutRanges(plan.queries(), layout.range_rows());
   plan.mutable_query_ranges()->Assign(ranges.begin(), ranges.end());
@@ -46,6 +51,10 @@ void CutTables(Plan& plan) {
 
 void ListJoinSteps(Plan& plan) {
   CutTables(plan);
+  // Stripes that workers still hold need no reader.
+  plan.mutable_layout()->set_answers_at_readers(UsesQuarter(plan) && StripesAreGathered(plan) &&
+                                                plan.fleet().experience().stripes_name() !=
+                                                    NameOfStripes(plan));
   if (!plan.query_ranges().empty()) return ListSteps(plan);
   // The base's invalid rows count even so.
   if (IndexOf(plan) == nullptr) AddReading(plan, Step::READ_BASE, plan.chunks_size(), Step::NOTHING);

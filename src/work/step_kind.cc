@@ -7,7 +7,8 @@
 namespace nearjoin {
 
 Family OpeningSteps(), TrainingSteps(), QuerySteps(), IdCheckSteps(), BaseSteps(), DealingSteps(),
-    CountingSteps(), ExclusionSteps(), CalibrationSteps(), BlockSteps(), IndexSteps();
+    QuarterSteps(), TallySteps(), CountingSteps(), ExclusionSteps(), CalibrationSteps(), BlockSteps(),
+    IndexSteps();
 
 namespace {
 
@@ -24,9 +25,9 @@ struct Families {
 
 // Each family comes after those whose steps it looks for.
 const Families& FamiliesOf(bool builds_index) {
-  static const Families of_join{OpeningSteps(),     TrainingSteps(), CountingSteps(), QuerySteps(),
-                                IdCheckSteps(),     BaseSteps(),     DealingSteps(),  ExclusionSteps(),
-                                CalibrationSteps(), BlockSteps()};
+  static const Families of_join{OpeningSteps(), TrainingSteps(),  CountingSteps(),    QuerySteps(),
+                                IdCheckSteps(), BaseSteps(),      DealingSteps(),     QuarterSteps(),
+                                TallySteps(),   ExclusionSteps(), CalibrationSteps(), BlockSteps()};
   static const Families of_build{OpeningSteps(), TrainingSteps(), CountingSteps(), IndexSteps()};
   return builds_index ? of_build : of_join;
 }

@@ -11,6 +11,7 @@
 
 #include "index/index_input.h"
 #include "join/block.h"
+#include "join/chunk_answers.h"
 #include "partition/partition.h"
 #include "partition/task_io.h"
 #include "work/needs.h"
@@ -78,6 +79,10 @@ class Work {
   // For the families of steps.
   Rows RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const;
   Batch Listed(const Rows& chunk, const Findings& findings) const;
+  // What this worker's chunks have shown so far. It changes products, but not what they merge to.
+  ChunkAnswers& chunk_answers(Step::Kind kind) const {
+    return kind == Step::ANSWER_QUARTER ? quarter_answers_ : held_out_answers_;
+  }
   // Of the index that the job builds.
   const IndexFiles& built_files() const { return *built_files_; }
   // Puts the product in the store or on scratch, if that is where its step keeps it.
@@ -93,6 +98,8 @@ class Work {
   mutable ReadingRoom room_;
   mutable SoloGate large_tasks_;
   mutable StripeRoom stripes_{plan_, resources_.pool};
+  mutable ChunkAnswers quarter_answers_;
+  mutable ChunkAnswers held_out_answers_;
   std::optional<IndexReader> index_;
   std::optional<IndexFiles> built_files_;
 };

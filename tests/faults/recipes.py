@@ -215,7 +215,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         return Recipe(name, "index", inputs, "delta", words)
 
     def approx() -> Option:
-        return ["--approx", *rng.choice([["--nprobe", "2"], ["--recall", "0.9"]]), "--lists", "30"], {}
+        recall = ["--recall", "0.9", "--calibrate-on", ("quarter", "all")[seed % 2]]
+        return ["--approx", *rng.choice([["--nprobe", "2"], recall]), "--lists", "30"], {}
 
     def packed(kind: str, dims: int) -> Option:
         return ["--vector-type", kind, "--use-dims", str(dims)], {}

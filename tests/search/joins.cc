@@ -158,6 +158,14 @@ struct Draft : Join {
   void SmallK() { spec.set_k(dice.Pick({1, 1, 2, 5, 10, 20})); }
   void LargeK() { spec.set_k(dice.Pick({64, 210})); }
 
+  void OnQuarter() {
+    options.emplace("--recall");
+    spec.set_approx(true);
+    spec.set_recall(dice.Pick({0.5, 0.7, 0.8}));
+    spec.set_calibrate_on(JobSpec::QUARTER);
+    spec.clear_index();
+  }
+
   void Approximate() {
     spec.set_approx(true);
     if (dice.Chance(0.25)) {
@@ -174,11 +182,12 @@ struct Option {
   const char* name;  // Null if it is not counted.
   double chance;
   void (Draft::*add)();
+  bool suits_quarter = false;
 };
 
-constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK},
+constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK, true},
                                {nullptr, 0.55, &Draft::Approximate},
-                               {"large k", 0.15, &Draft::LargeK},
+                               {"large k", 0.15, &Draft::LargeK, true},
                                {"--where on columns", 0.25, &Draft::WhereOnColumns},
                                {"--where on better scores", 0.2, &Draft::BarBetterScores},
                                {"--where on worse scores", 0.12, &Draft::BarWorseScores},
@@ -186,12 +195,12 @@ constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK},
                                {"--match-on", 0.15, &Draft::MatchOn},
                                {"--differ-on", 0.2, &Draft::DifferOn},
                                {"--distinct-on", 0.2, &Draft::DistinctOn},
-                               {"--exclude-self", 0.2, &Draft::ExcludeSelf},
+                               {"--exclude-self", 0.2, &Draft::ExcludeSelf, true},
                                {"--exclude", 0.2, &Draft::Exclude},
-                               {"--base-where", 0.2, &Draft::FilterBase},
-                               {"--query-where", 0.2, &Draft::FilterQueries},
-                               {"--base-columns", 0.4, &Draft::Carry},
-                               {"--keep-unmatched", 0.3, &Draft::KeepUnmatched}};
+                               {"--base-where", 0.2, &Draft::FilterBase, true},
+                               {"--query-where", 0.2, &Draft::FilterQueries, true},
+                               {"--base-columns", 0.4, &Draft::Carry, true},
+                               {"--keep-unmatched", 0.3, &Draft::KeepUnmatched, true}};
 
 }  // namespace
 
@@ -202,19 +211,28 @@ double DrawScore(Dice& dice, const std::vector<brute_force::Scored>& ranking) {
 std::vector<Join> DrawJoins(Dice& dice, const Inputs& inputs, const Rankings& rankings, size_t count) {
   std::vector<Join> joins;
   uint64_t seeds[std::size(kOptions)] = {};
-  while (joins.size() < count) {
-    const double redrawn_share = joins.empty() ? 1 : dice.Pick({0.2, 1.0, 1.0});
+  const auto draw = [&](bool only_those_for_quarter) {
     Draft draft{{inputs.spec, inputs.options}, dice, inputs, rankings};
-    for (uint64_t* seed = seeds; const auto& [name, chance, add] : kOptions) {
-      if (dice.Chance(redrawn_share)) *seed = dice.Next();
+    for (const uint64_t* seed = seeds; const auto& [name, chance, add, suits_quarter] : kOptions) {
       draft.dice = Dice(*seed++);
-      if (!draft.dice.Chance(chance)) continue;
+      if (!draft.dice.Chance(chance) || (only_those_for_quarter && !suits_quarter)) continue;
       if (name != nullptr) draft.options.emplace(name);
       (draft.*add)();
     }
     if (!draft.spec.where().empty() && draft.dice.Chance(0.4)) draft.WhereOnLists();
-    joins.push_back(draft);
+    return draft;
+  };
+  while (joins.size() < count) {
+    const double redrawn_share = joins.empty() ? 1 : dice.Pick({0.2, 1.0, 1.0});
+    for (uint64_t& seed : seeds) {
+      if (dice.Chance(redrawn_share)) seed = dice.Next();
+    }
+    joins.push_back(draw(/*only_those_for_quarter=*/false));
   }
+  // By chance alone, few joins are plain enough for a quarter.
+  Draft plain = draw(/*only_those_for_quarter=*/true);
+  plain.OnQuarter();
+  if (plain.dice.Chance(0.6)) joins.push_back(plain);
   return joins;
 }
 

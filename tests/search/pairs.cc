@@ -45,6 +45,8 @@ struct Shortcut {
 };
 
 std::vector<Shortcut> Shortcuts() {
+  const std::vector<std::string_view> without_quarter = {
+      "--where", "threshold", "--match-on", "--differ-on", "--distinct-on", "--exclude ", "--nprobe"};
   return {{"pruning"},
           {"wide codes"},
           {"clustered cells"},
@@ -73,6 +75,9 @@ std::vector<Shortcut> Shortcuts() {
           {"dropped codes", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
+          {"quarter at the readers", kApprox, without_quarter},
+          {"quarter on stripes", kApprox, without_quarter},
+          {"distrusted quarter", kApprox, without_quarter},
           {"index", kBoth, {"--match-on", "--invalid"}},
           {"stripes of runs", kBoth, {"--match-on", "--invalid"}},
           {"codes", kBoth, {"--match-on", "--invalid", "--where", "--distinct-on"}}};
@@ -88,7 +93,9 @@ Names AllowedPairs() {
   Names pairs;
   for (const auto& [name, methods, never_with] : Shortcuts()) {
     for (const std::string_view option : kOptions) {
-      if (std::ranges::any_of(never_with, [&](auto start) { return option.starts_with(start); })) continue;
+      if (std::ranges::any_of(never_with,
+                              [&](auto start) { return (std::string(option) + ' ').starts_with(start); }))
+        continue;
       if (methods != kExact) pairs.insert(NameOfPair(false, name, option));
       if (methods != kApprox && option != "--recall" && option != "--nprobe")
         pairs.insert(NameOfPair(true, name, option));

@@ -49,6 +49,7 @@ class SeededChooser final : public Chooser {
   double ChanceOf(std::string_view name) const {
     // Wide codes rule out most of the kernel's other shortcuts, and long vectors are slow to rotate.
     if (name == "wide codes" || name == "widening" || (name == "rotation" && dims_ > 100)) return 0.15;
+    if (name == "trusted quarter") return 0.55;
     if (name == "sieve" || name == "probing") return 0.95;
     // Without one, caps cut many of the best rows.
     return name == "margin" ? 0.3 : 0.75;

@@ -13,6 +13,13 @@ Revisions::Revisions(World& world, const Cast& cast, const std::set<Hazard>& haz
   const bool halves = hazards.contains(Hazard::kFleetHalves);
   const bool has_rival = hazards.contains(Hazard::kRivalPlanner);
   if (hazards.contains(Hazard::kOwnerLost)) LoseOwnersAtWaypoints();
+  world_.send_watchers.emplace_back([this](const Machine& /*from*/, const Message& message) {
+    for (const FinishedTask& finished : message.heartbeat().finished()) {
+      const Receipt& receipt = finished.receipt();
+      if (receipt.has_recall() && !receipt.has_probing())
+        kept_.insert(receipt.has_amendment() ? "AMENDED" : "RULE_FROM_A_QUARTER");
+    }
+  });
   if (!halves && !has_rival) return;
   world_.send_watchers.emplace_back([this](const Machine& /*from*/, const Message& message) {
     const auto part = doomed_parts_.extract(message.orders().run_id());

@@ -99,6 +99,21 @@ void DrawApproximation(Dice& dice, JobSpec& spec) {
   }
 }
 
+// A quarter serves only plain joins, and is distrusted unless there are enough queries.
+void DrawQuarter(Dice dice, const Style& style, Job& job) {
+  JobSpec& spec = job.spec;
+  if (!spec.index().empty() || !spec.exclude().empty() || !dice.Chance(0.4)) return;
+  for (const char* option :
+       {"nprobe", "min_score", "max_distance", "match_on", "differ_on", "where", "distinct_on"})
+    JobSpec::GetReflection()->ClearField(&spec, JobSpec::descriptor()->FindFieldByName(option));
+  spec.set_calibrate_on(JobSpec::QUARTER);
+  spec.set_recall(0.5);
+  if (dice.Chance(0.2)) return;
+  std::vector<int> ids(64);
+  std::iota(ids.begin(), ids.end(), 0);
+  job.queries = DrawTable(dice, style, spec.queries().url(), ids, /*invalid_share=*/0);
+}
+
 void DrawTuning(Dice& dice, Tuning& tuning) {
   if (dice.Chance(0.05)) return;
   tuning.set_stripes(dice.Int(0, 8));
@@ -222,6 +237,8 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   }
   if (!spec.index().empty() && dice.Chance(0.4)) job.earlier_base = DrawEarlierVersion(dice, job.base);
   if (const auto own = dice.Aside()) DrawConditionAndGroups(*own, spec);
+  if (auto own = dice.Aside(); own && spec.approx() && !is_small_batch)
+    DrawQuarter(Dice(own->Next()), style, job);
   return job;
 }
 

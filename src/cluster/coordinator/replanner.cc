@@ -20,6 +20,7 @@ constexpr double kTellingGrowth = 1.5;
 
 void Replanner::Look(QueuedJob& job, const Scheduler* scheduler) {
   const double now = context_.runtime.Now();
+  if (scheduler != nullptr && scheduler->amendment()) return void(Revise(job, scheduler, {}));
   const double alive = context_.roster.alive();
   if (std::abs(alive - job.fleet.workers) > kSettledChange * alive)
     job.fleet = {.workers = alive, .since = now};
@@ -71,15 +72,16 @@ Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vect
   const double waited = alone_         ? std::numeric_limits<double>::infinity()
                         : job.shortage ? context_.runtime.Now() - job.shortage->since
                                        : 0;
+  const std::optional<Amendment> amendment = scheduler != nullptr ? scheduler->amendment() : std::nullopt;
   job.is_being_planned = true;
   // Until the revision has run, the next leader goes on with this plan.
   if (scheduler != nullptr) co_await scope_.Succeeds(scheduler->Saving(/*gives_way=*/false));
   std::optional<Plan> revised;
   std::optional<Error> error;
   try {
-    revised = co_await scope_.Try([plan, waited, machines, &store = context_.runtime.store(),
+    revised = co_await scope_.Try([plan, waited, machines, amendment, &store = context_.runtime.store(),
                                    done = std::make_shared<const Progress>(std::move(progress))] {
-      return Replan(store, *plan, *done, machines, waited);
+      return amendment ? Amend(store, *plan, *amendment) : Replan(store, *plan, *done, machines, waited);
     });
   } catch (const Error& caught) {
     error = caught;
@@ -89,7 +91,8 @@ Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vect
   if (same == nullptr) co_return;
   same->is_being_planned = false;
   if (same->is_ending() || same->plan->run_id() != plan->run_id()) co_return;
-  if (error && alone_) co_return context_.end(*same, Failed(same->figures, ToFailure(*error)));
+  if (error && (amendment ? error->kind() != ErrorKind::kUnavailable : alone_))
+    co_return context_.end(*same, Failed(same->figures, ToFailure(*error)));
   if (error) context_.note(std::format("job {} cannot be planned again: {}", plan->job_id(), error->what()));
   if (error && error->kind() == ErrorKind::kUsage && same->shortage && !same->shortage->needs_ailing) {
     same->shortage->needs_ailing = true;
@@ -97,7 +100,9 @@ Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vect
   }
   if (!revised) co_return;
   same->next_plan = std::make_shared<const Plan>(std::move(*revised));
-  context_.note(std::format("job {} is planned again, for {} workers", plan->job_id(), machines.size()));
+  context_.note(
+      amendment ? std::format("job {} begins again: {}", plan->job_id(), amendment->cause())
+                : std::format("job {} is planned again, for {} workers", plan->job_id(), machines.size()));
   on_revised_(*same);
   same->useless_workers = 0;
   same->shortage.reset();

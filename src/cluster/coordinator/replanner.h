@@ -1,4 +1,5 @@
-// Sees when a job's workers have become too few for its plan, or far more, and has it planned again.
+// Sees when a job's workers have become too few for its plan, or far more, or when its sample asks for an
+// amendment, and has it planned again.
 #pragma once
 
 #include "cluster/coordinator/crews.h"

@@ -200,6 +200,7 @@ void Scheduler::Blame(const Address& worker, const Error& error) {
 void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   // Such a task never counts as done, so a later leader learns the same.
   if (finished.receipt().has_refusal()) return Fail(finished.receipt().refusal());
+  if (finished.receipt().has_amendment()) return void(amendment_ = finished.receipt().amendment());
   const TaskId task = TaskId::Of(finished.receipt().task());
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);
@@ -315,6 +316,8 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
       if (kept.step == source && leases.GrantTask(worker, kept.index, runtime_.Now())) return true;
     }
     const Address* keeper = board_.KeeperOf({source, *leases.next()});
+    const bool is_yet_to_come = keeper == nullptr && board_.LeasesOf(source).IsOpen(*leases.next());
+    if (is_yet_to_come && step.has_overlaps()) return may_hedge && leases.GrantLate(worker, runtime_.Now());
     if (keeper != nullptr && crew_.MayWorkAt(*keeper, number) &&
         !leases.TasksOf(*keeper).contains(*leases.next()) && board_.HasRoomForProduct(*keeper, number) &&
         !roster_.members().at(*keeper).latest.draining())

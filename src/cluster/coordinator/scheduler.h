@@ -65,6 +65,8 @@ class Scheduler {
   std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(); }
   // Set once every task has a receipt whose parts are in the store, or the job has failed.
   const std::optional<Outcome>& proposal() const { return proposal_; }
+  // Set once a task has shown that the job must begin again with this.
+  const std::optional<Amendment>& amendment() const { return amendment_; }
 
  private:
   const Heartbeat& HeartbeatOf(const Address& worker) const { return crew_.HeartbeatOf(worker); }
@@ -125,6 +127,7 @@ class Scheduler {
   double trouble_at_ = 0;
   std::optional<PartChecks> part_checks_;
   std::optional<Outcome> proposal_;
+  std::optional<Amendment> amendment_;
   Scope scope_;
 };
 

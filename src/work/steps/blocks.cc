@@ -100,7 +100,7 @@ Role RoleOf(const Work& work, const Task& task, const Findings& findings) {
 }
 
 std::string WaypointUrl(const Plan& plan, const Step& step, const Partition& partition, const Rows& queries) {
-  uint64_t name = Hash(step.kind(), plan.stripes_name());
+  uint64_t name = Hash(plan.approx().amendment().cause(), Hash(step.kind(), plan.stripes_name()));
   for (const uint64_t fingerprint : partition.fingerprints()) name = Hash(fingerprint, name);
   for (const uint64_t position : queries.positions()) name = Hash(position, name);
   return WaypointFile(plan, name);

@@ -1,5 +1,10 @@
 // Answers a sample of an approximate join's queries exactly, and learns from that how far to probe.
+//
+// A rule from a quarter is checked on the whole base, which only the commit waits for. If either task finds
+// fault, its receipt has an amendment, and never counts. The job then begins again with a revision.
+#include "base/choices.h"
 #include "join/query_sample.h"
+#include "partition/quarter.h"
 #include "work/steps/blocks.h"
 #include "work/steps/dealing.h"
 
@@ -9,8 +14,7 @@ namespace {
 // A block of the sample meets every row of the base, which pays only for many queries at once.
 constexpr uint64_t kSampleBlockRows = 512;
 
-void AddCalibration(Plan& plan) {
-  if (!plan.has_approx()) return;
+void AddAnswersOnStripes(Plan& plan) {
   if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
   const Layout& layout = plan.layout();
   const uint64_t queries = MostSampledQueries(plan);
@@ -26,36 +30,56 @@ void AddCalibration(Plan& plan) {
   AddFinding(plan, Step::CALIBRATE, NewestStep(plan));
 }
 
+StepNumber LastAnswers(const Plan& plan) {
+  return FindLastStep(plan, plan.layout().answers_at_readers() ? Step::MERGE_SAMPLE : Step::ANSWER_SAMPLE);
+}
+
+void AddCalibration(Plan& plan) {
+  if (!plan.has_approx()) return;
+  if (!plan.layout().answers_at_readers()) AddAnswersOnStripes(plan);
+  if (UsesQuarter(plan) && !plan.heritage().has_calibration())
+    AddStep(plan, Step::CHECK_RECALL, 1, {LastAnswers(plan), FindStep(plan, Step::CALIBRATE)});
+}
+
 std::vector<Need> AnswersOfSample(const TaskInPlan& task) {
   if (task.plan.heritage().has_calibration()) return {};
-  Need answers = AllOf(task.plan, FindLastStep(task.plan, Step::ANSWER_SAMPLE));
-  answers.deals = task.findings.Deals();
+  Need answers = AllOf(task.plan, task.step.after(0));
+  if (IsBlock(StepAt(task.plan, answers.step))) answers.deals = task.findings.Deals();
   return {std::move(answers)};
 }
 
-Receipt ReceiptOf(const Probing& probing) {
+// A revision inherits only a rule that has been checked.
+Receipt ReceiptOf(const TaskRun& task, const Probing& probing) {
   Receipt receipt;
-  *receipt.mutable_probing() = probing;
   *receipt.mutable_recall() = probing.recall();
+  if (UsesQuarter(task.plan) && !probing.has_rule()) {
+    NoteShortcut("distrusted quarter");
+    receipt.mutable_amendment()->set_cause("by a quarter of the base, " + probing.method_reason());
+    receipt.mutable_amendment()->set_distrusts_quarter(true);
+  } else if (task.id.step() == FindStep(task.plan, Step::CHECK_RECALL).value_or(task.id.step())) {
+    *receipt.mutable_probing() = probing;
+  }
   return receipt;
 }
 
 Yield ChooseProbes(const TaskRun& task) {
   const Plan& plan = task.plan;
   const Findings& findings = task.findings;
-  Pool& pool = task.work.pool();
-  if (task.known() && !task.input()) return YieldOf(task.known(), ReceiptOf(*findings.probing));
+  if (task.known() && !task.input()) return YieldOf(task.known(), ReceiptOf(task, *findings.probing));
   if (const Receipt& inherited = plan.heritage().calibration(); inherited.has_probing())
     return YieldOf(inherited.probing(), inherited);
-  Recall recall;
-  Probing probing = Calibrate(plan, findings, task.input(), pool, recall);
-  *probing.mutable_recall() = recall;
-  Receipt receipt = ReceiptOf(probing);
-  if (probing.has_rule() && findings.base_deal && plan.fleet().workers() > 1) {
-    const std::vector<float> loads = LoadsOfSample(task, *findings.base_deal, task.input(), probing.rule());
+  const Probing probing = Calibrate(plan, findings, task.input(), task.work.pool());
+  Receipt receipt = ReceiptOf(task, probing);
+  const auto& deal = findings.base_deal ? findings.base_deal : findings.early_deal;
+  if (probing.has_rule() && deal && plan.fleet().workers() > 1) {
+    const std::vector<float> loads = LoadsOfSample(task, *deal, task.input(), probing.rule());
     receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
   }
   return YieldOf(probing, std::move(receipt));
+}
+
+Yield CheckRecall(const TaskRun& task) {
+  return {ReceiptOf(task, CheckRule(task.plan, task.findings, task.input(), task.work.pool()))};
 }
 
 }  // namespace
@@ -67,7 +91,8 @@ Family CalibrationSteps() {
             .activity = "choosing how far to probe",
             .needs = AnswersOfSample,
             .run = ChooseProbes,
-            .runs_if_known = true}}};
+            .runs_if_known = true},
+           {Step::CHECK_RECALL, "checking the recall", AnswersOfSample, CheckRecall}}};
 }
 
 }  // namespace nearjoin

@@ -21,13 +21,16 @@ namespace {
 // Of a worker's memory, for the queries that it routes.
 constexpr uint64_t kMemoryPerRoutedByte = 128;
 
-void AddDeals(Plan& plan) {
+void AddEarlyDeal(Plan& plan) {
+  if (!StripesAreGathered(plan) || !plan.layout().deals_early()) return;
+  AddDeal(plan, Step::DEAL_EARLY, *FindStep(plan, Step::READ_BASE), RowsToRead(plan.base()),
+          /*is_early=*/true);
+}
+
+void AddFinalDeal(Plan& plan) {
   if (StripesAreRuns(plan)) AddFinding(plan, Step::DEAL_BASE);
-  if (!StripesAreGathered(plan)) return;
-  const uint32_t reading = *FindStep(plan, Step::READ_BASE);
-  const uint64_t rows = RowsToRead(plan.base());
-  if (plan.layout().deals_early()) AddDeal(plan, Step::DEAL_EARLY, reading, rows, /*is_early=*/true);
-  AddDeal(plan, Step::DEAL_BASE, reading, rows);
+  if (StripesAreGathered(plan))
+    AddDeal(plan, Step::DEAL_BASE, *FindStep(plan, Step::READ_BASE), RowsToRead(plan.base()));
 }
 
 // Under --match-on, the sample has only the queries with large keys.
@@ -111,7 +114,7 @@ std::vector<float> LoadsOfSample(const TaskRun& task, const Deal& base, const Ba
 }
 
 Family DealingSteps() {
-  Family family{AddDeals,
+  Family family{AddEarlyDeal,
                 {{Step::DEAL_EARLY, "dealing the lists early",
                   [](const TaskInPlan& task) { return WithSample(task.plan, CountsFor(task)); }, DealBase},
                  {.kind = Step::DEAL_BASE,
@@ -123,5 +126,8 @@ Family DealingSteps() {
   for (StepKind& kind : family.kinds) kind.stays_with_stripes = true;
   return family;
 }
+
+// Findings arrive in the order of their steps, so those that need not wait for the last read come before it.
+Family TallySteps() { return {AddFinalDeal, {}}; }
 
 }  // namespace nearjoin

@@ -1,0 +1,112 @@
+// Answers the sample on each chunk, on the worker that read it. The calibrating queries meet the quarter, so
+// the rule waits for no stripe and not for the last read. The held-out ones meet every chunk. The merged
+// answers are the very same that blocks would find on stripes. See calibration.cc.
+#include "partition/quarter.h"
+
+#include "base/choices.h"
+#include "join/query_sample.h"
+#include "work/steps/family.h"
+
+namespace nearjoin {
+namespace {
+
+// Each worker has a few MB of answers.
+constexpr uint32_t kKeepersPerMerge = 8;
+constexpr double kOperationsPerSecond = 5e11;
+
+void AddAnswering(Plan& plan, Step::Kind kind, uint32_t chunks, uint64_t queries, StepNumber after) {
+  const Fleet& fleet = plan.fleet();
+  Step& answering = AddStep(plan, kind, chunks, {FindStep(plan, Step::SHARE_SAMPLE), after});
+  answering.set_keeping(Step::IN_MEMORY);
+  answering.set_tasks_per_worker(1);
+  answering.set_beside(Step::READ_BASE);
+  answering.set_overlaps(*FindStep(plan, Step::READ_BASE));
+  answering.set_task_seconds(kReadSeconds + 2.0 * plan.base().dims() * static_cast<double>(queries) *
+                                                static_cast<double>(plan.layout().chunk_rows()) /
+                                                kOperationsPerSecond / fleet.threads());
+  const uint32_t merges = DivideUp(fleet.workers(), SizeOf("keepers of a merge", 1, kKeepersPerMerge));
+  Step& merging = AddStep(plan, Step::MERGE_SAMPLE, merges, {NewestStep(plan)});
+  merging.set_tasks_per_worker(1);
+  merging.set_keeping(fleet.workers() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
+}
+
+void AddQuarter(Plan& plan) {
+  if (!plan.layout().answers_at_readers()) return;
+  if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
+  const uint64_t sampled = ExpectedSampleSize(plan);
+  const uint64_t held_out = sampled / QueriesPerHeldOut(sampled);
+  AddFinding(plan, Step::SHARE_SAMPLE, FindStep(plan, Step::READ_QUERIES));
+  AddAnswering(plan, Step::ANSWER_QUARTER, ChunksOfQuarter(plan), sampled - held_out, std::nullopt);
+  AddFinding(plan, Step::CALIBRATE, NewestStep(plan));
+  const uint32_t on_quarter = *FindStep(plan, Step::ANSWER_QUARTER);
+  plan.mutable_steps(static_cast<int>(on_quarter))->set_needed_until(NewestStep(plan));
+  AddAnswering(plan, Step::ANSWER_HELD_OUT, plan.chunks_size(), held_out, on_quarter);
+}
+
+Yield ShareSample(const TaskRun& task) {
+  const Batch sample = Take(task.input(), ToArray(OrderOf(KeysOf(*task.input()))));
+  const Batch bare = DropColumns(sample, Rows::kOthers, sample->num_columns() - 1 - Rows::kOthers);
+  return YieldOf(BytesProduct(SealBatch(bare, /*identity=*/0)));
+}
+
+// The sampled queries of a step that answers, or those of them whose keys are in the range.
+Rows QueriesOf(const TaskRun& task, const Step& answering, const Selection& keys) {
+  const Batch some = KeyedRows(task.findings.sample).Select(keys);
+  return {Pick(some, WhichAre(answering.kind() == Step::ANSWER_HELD_OUT, task.plan, KeysOf(*some)))};
+}
+
+uint32_t NeighboursIn(const Plan& plan, const Step& answering) {
+  return NeighboursOfSampled(plan, answering.kind() == Step::ANSWER_HELD_OUT);
+}
+
+std::vector<Need> RowsOfChunk(const TaskInPlan& task) {
+  return {{*FindStep(task.plan, Step::READ_BASE), {task.index}, SelectRange(Selection::ROWS)}};
+}
+
+Yield AnswerOnChunk(const TaskRun& task) {
+  NoteShortcut("quarter at the readers");
+  const Rows queries = QueriesOf(task, task.step, SelectRange(Selection::ROWS));
+  const Batch found = task.work.chunk_answers(task.step.kind())
+                          .Find(task.plan, task.findings, queries, NeighboursIn(task.plan, task.step),
+                                task.input(), task.work.pool());
+  Receipt receipt;
+  receipt.mutable_counters()->set_pairs(queries.size() * task.input()->num_rows() /
+                                        (task.findings.spiller ? 2 : 1));
+  return YieldOf(found, std::move(receipt));
+}
+
+Need AnswersOfChunks(const TaskInPlan& task) {
+  return AllOf(task.plan, task.step.after(0),
+               SelectShare(Selection::ROWS, task.index, task.step.tasks(), LastSampleKey(task.plan)));
+}
+
+Yield MergeAnswers(const TaskRun& task) {
+  const Need need = AnswersOfChunks(task);
+  const Step& answering = StepAt(task.plan, need.step);
+  return YieldOf(AnswersOf(task.plan, MergeChunkAnswers(QueriesOf(task, answering, need.selection),
+                                                        task.input(), NeighboursIn(task.plan, answering))));
+}
+
+}  // namespace
+
+Family QuarterSteps() {
+  const auto answering = [](Step::Kind kind, const char* activity) {
+    return StepKind{.kind = kind,
+                    .activity = activity,
+                    .needs = RowsOfChunk,
+                    .run = AnswerOnChunk,
+                    .has_small_products = true};
+  };
+  return {AddQuarter,
+          {{Step::SHARE_SAMPLE, "sharing a sample",
+            [](const TaskInPlan& task) {
+              return std::vector{AllOf(task.plan, Step::READ_QUERIES, SelectRange(Selection::SAMPLE))};
+            },
+            ShareSample},
+           answering(Step::ANSWER_QUARTER, "answering a sample on a quarter"),
+           answering(Step::ANSWER_HELD_OUT, "answering held-out queries"),
+           {Step::MERGE_SAMPLE, "merging a sample's answers",
+            [](const TaskInPlan& task) { return std::vector{AnswersOfChunks(task)}; }, MergeAnswers}}};
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,68 @@
+"""The rule for probing, learnt on a quarter of the base."""
+
+import json
+
+import numpy as np
+from oracle import make_table, read_rows, write_inputs
+from vectors import DIMS, clustered, recalls
+
+QUERIES, BASE_ROWS, K = 4000, 40_000, 8
+ON_QUARTER = ["--calibrate-on", "quarter"]
+
+
+def approx_join(folder, queries, base):
+    tables = write_inputs(folder, make_table(queries), make_table(base), row_group_size=1000)
+    return [*tables, "-k", K, "--approx"]
+
+
+def phases_of(report, activity):
+    return [phase for phase in report["timeline"] if phase["activity"] == activity]
+
+
+def test_readers_and_stripes_learn_the_same_rule(nearjoin, cluster, tmp_path):
+    (queries, hot), (base, _) = clustered(QUERIES, 0.2, seed=1), clustered(BASE_ROWS, 0.08, seed=2)
+    join = [*approx_join(tmp_path, queries, base), *ON_QUARTER]
+    first = nearjoin.json(*join, "--stripe-by", "chunks")
+    rows, found = read_rows(tmp_path / "out"), recalls(tmp_path / "out", queries, base, K)
+    assert found.mean() >= 0.945
+    assert found[hot].mean() >= 0.945
+    assert abs(first["recall"]["mean"] - found.mean()) < 0.03
+    assert not phases_of(first, "answering a sample on a quarter")
+    for layout in ([], ["--cluster", cluster.file, "--force-scratch"]):
+        report = nearjoin.json(*join, "--stripe-by", "lists", *layout)
+        assert phases_of(report, "answering a sample on a quarter")
+        assert phases_of(report, "checking the recall")
+        assert not phases_of(report, "answering a sample")
+        assert report["recall"] == first["recall"]
+        assert read_rows(tmp_path / "out") == rows
+
+
+def test_a_quarter_that_flatters_costs_no_recall(nearjoin, cluster, tmp_path):
+    random = np.random.default_rng(0)
+    queries, base = random.standard_normal((QUERIES, DIMS)), random.standard_normal((BASE_ROWS, DIMS))
+    on_cluster = ["--cluster", cluster.file, "--stripe-by", "lists"]
+    nearjoin.run(*approx_join(tmp_path, queries, base), *ON_QUARTER, *on_cluster, "--job-id", "survey")
+    plan = json.loads(next(cluster.file.parent.rglob("survey/plan.json")).read_text())
+    quarter = [piece.get("first", 0) + np.arange(piece["count"]) for piece in plan["approx"]["quarter"]]
+    # Each query's best rows in the quarter are its copies, which any rule finds.
+    base[random.choice(np.concatenate(quarter), 2 * QUERIES, replace=False)] = np.repeat(queries, 2, axis=0)
+    join = [*approx_join(tmp_path, queries, base), "--metric", "dot"]
+    nearjoin.run(*join, "--calibrate-on", "all")
+    rows = read_rows(tmp_path / "out")
+    for layout in ([], on_cluster):
+        report = nearjoin.json(*join, *ON_QUARTER, *layout)
+        assert report["method"] == "approx"
+        assert len(phases_of(report, "choosing how far to probe")) == 2
+        assert read_rows(tmp_path / "out") == rows
+    assert recalls(tmp_path / "out", queries, base, K, "dot").mean() >= 0.945
+    assert "held-out queries got a recall of only" in cluster.logs()
+
+
+def test_a_quarter_that_lacks_the_neighbours_does_not_make_the_join_exact(nearjoin, tmp_path):
+    random = np.random.default_rng(0)
+    documents = random.standard_normal((QUERIES, 64))
+    base = np.repeat(documents, 10, axis=0) + random.normal(0, 0.05, (BASE_ROWS, 64))
+    report = nearjoin.json(*approx_join(tmp_path, documents, base), *ON_QUARTER, "--stripe-by", "lists")
+    assert report["method"] == "approx"
+    assert report["recall"]["mean_probes"] < report["recall"]["lists"] / 10
+    assert recalls(tmp_path / "out", documents, base, K).mean() >= 0.945
