@@ -56,12 +56,14 @@ class Parties {
   }
 
   // Sends each stripe its own party, unless that is empty. `all` is the number of queries.
-  Round ToRound(size_t all) && {
+  Round ToRound(size_t all, Visit::Place place = Visit::kAnywhere) && {
     Round round;
     for (uint32_t index = 0; index < parties_.size(); ++index) {
       Party& party = parties_[index];
       if (party.queries.size() == (party.all_but ? all : 0)) continue;
-      round.visits.push_back({first_stripe_ + index, std::make_shared<const Party>(std::move(party))});
+      round.visits.push_back({.stripe = first_stripe_ + index,
+                              .party = std::make_shared<const Party>(std::move(party)),
+                              .place = place});
     }
     return round;
   }
@@ -71,7 +73,7 @@ class Parties {
   std::vector<Party> parties_;
 };
 
-enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kUnprobed, kFurther };
+enum Stage { kFirst, kUnprobed, kFurther };
 
 void AddProbe(Party& party, uint32_t query, uint32_t list) {
   if (party.queries.empty() || party.queries.back() != query) {
@@ -83,9 +85,11 @@ void AddProbe(Party& party, uint32_t query, uint32_t list) {
 }
 
 // Takes the queries that may probe to the stripes with their lists. If rows spill, each stripe hears of all
-// of a query's lists, since a row counts only in the first of its two.
+// of a query's lists, since a row counts only in the first of its two. `homes` has a stripe for each query,
+// or none.
 Round VisitLists(const Layout& layout, uint32_t pass, const Deal* deal, const Ragged<uint32_t>& probes,
-                 const std::vector<bool>& may_probe, Stage stage, bool spills) {
+                 const std::vector<bool>& may_probe, Stage stage, bool spills,
+                 std::span<const uint32_t> homes = {}) {
   const auto lists_of = [&](uint32_t query) {
     return may_probe[query] ? probes[query] : std::span<const uint32_t>();
   };
@@ -98,15 +102,14 @@ Round VisitLists(const Layout& layout, uint32_t pass, const Deal* deal, const Ra
     }
     return party.queries.empty() ? Round() : VisitAll(layout, pass, std::move(party));
   }
-  Parties parties(layout, pass);
+  Parties at_home(layout, pass);
+  Parties others(layout, pass);
   for (uint32_t query = 0; query < probes.size(); ++query) {
-    std::optional<uint32_t> home;
     for (const uint32_t list : lists_of(query)) {
       if (list >= Probes::kMet) continue;
       for (const uint32_t stripe : deal->PartsOf(list)) {
-        home = home.value_or(stripe);
-        Party* party = parties.At(stripe);
-        if (party == nullptr || stage == (stripe == home ? kFirstElsewhere : kFirstAtHome)) continue;
+        Party* party = (!homes.empty() && stripe == homes[query] ? at_home : others).At(stripe);
+        if (party == nullptr) continue;
         if (!spills) {
           AddProbe(*party, query, list);
         } else if (party->queries.empty() || party->queries.back() != query) {
@@ -116,7 +119,10 @@ Round VisitLists(const Layout& layout, uint32_t pass, const Deal* deal, const Ra
       }
     }
   }
-  return std::move(parties).ToRound(probes.size());
+  Round round = std::move(others).ToRound(probes.size(), homes.empty() ? Visit::kAnywhere : Visit::kAway);
+  std::ranges::move(std::move(at_home).ToRound(probes.size(), Visit::kHome).visits,
+                    std::back_inserter(round.visits));
+  return round;
 }
 
 // Puts the lists that a query has met before those that it goes on to, if there are any.
@@ -226,8 +232,8 @@ class ByKey final : public Itinerary {
   std::vector<Round> rounds_;
 };
 
-// For APPROX. A query first probes its lists on its home stripe, and then its lists on other stripes. A last
-// round probes further wherever the answers so far call for it.
+// For APPROX. A query probes its first lists, at home and away. A last round probes further wherever the
+// answers so far call for it.
 class Probed final : public Itinerary {
  public:
   Probed(Journey journey, Pool& pool)
@@ -244,11 +250,7 @@ class Probed final : public Itinerary {
     first_ = first ? *std::move(first) : FirstLists(plan_, findings_, queries_, own_lists_, pool);
     queries_.batch = queries_.batch->Slice(0, static_cast<int64_t>(first_.lists.size()));
     bearings_ = bearings_.Slice(0, queries_.size());
-    if (journey.step.kind() == Step::SCORE) {
-      stages_ =
-          partition_->deal() != nullptr ? std::vector{kFirstAtHome, kFirstElsewhere} : std::vector{kFirst};
-      stages_.push_back(kUnprobed);
-    }
+    if (journey.step.kind() == Step::SCORE) stages_ = {kFirst, kUnprobed};
     const bool has_all_answers = journey.step.kind() == Step::PROBE_FURTHER || layout_.passes() == 1;
     if (has_all_answers && (MayRunShort(plan_) || ivf::MayProbeFurther(findings_.probing->rule())))
       stages_.push_back(kFurther);
@@ -275,7 +277,7 @@ class Probed final : public Itinerary {
     NoteShortcut("second round", !further.values.empty());
     if (further.size() < queries_.size()) round.rest = further.size();
     round.rests_on_floors = bearings_.first_floors().empty();
-    return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));
+    return WithAllRows(std::move(round), std::move(short_ones));
   }
 
   size_t TakenOf(size_t /*all*/) const override { return queries_.size(); }
@@ -287,12 +289,36 @@ class Probed final : public Itinerary {
     for (uint32_t query = 0; query < queries_.size(); ++query) {
       if (!may_probe_[query]) party.queries.push_back(query);
     }
-    return WithEverywhere({}, layout_, pass_, std::move(party));
+    return WithAllRows({}, std::move(party));
+  }
+
+  Round WithAllRows(Round round, Party party) const {
+    for (const uint32_t query : party.queries) round.dues.everywhere += Hash(queries_.positions()[query]);
+    return WithEverywhere(std::move(round), layout_, pass_, std::move(party));
+  }
+
+  // A block of near queries is at home where its keys lie. Other queries are so with their nearest lists.
+  std::vector<uint32_t> Homes(const Deal& deal) const {
+    std::vector<uint32_t> homes(queries_.size());
+    for (size_t query = 0; query < homes.size(); ++query) {
+      const auto lists = first_.lists[query];
+      homes[query] =
+          deal.PartOf(layout_.groups_queries() ? KeysOf(*queries_.batch)[query]
+                                               : uint64_t{lists.empty() ? 0 : lists.front()} << 32);
+    }
+    return homes;
   }
 
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
-    return VisitLists(layout_, pass_, partition_->deal(), probes, may_probe_, stage,
-                      findings_.spiller != nullptr);
+    const Deal* deal = partition_->deal();
+    Round round = VisitLists(layout_, pass_, deal, probes, may_probe_, stage, findings_.spiller != nullptr,
+                             stage == kFirst && deal != nullptr ? Homes(*deal) : std::vector<uint32_t>());
+    const StripeRange stripes{pass_ * layout_.stripes(), layout_.stripes()};
+    for (size_t query = 0; query < probes.size(); ++query) {
+      if (may_probe_[query])
+        round.dues.probes += SumOfProbes(queries_.positions()[query], probes[query], deal, stripes);
+    }
+    return round;
   }
 
   const Plan& plan_;

@@ -10,6 +10,7 @@
 
 #include "base/ragged.h"
 #include "join/bearings.h"
+#include "join/meetings.h"
 #include "join/tile.pb.h"
 #include "partition/findings.h"
 #include "partition/partition.h"
@@ -32,6 +33,8 @@ struct Visit {
   std::shared_ptr<const Party> party;
   bool may_sketch = false;  // The party has floors from elsewhere, and no reason to expect rows here.
   uint64_t name = 0;        // A hash of the stripe and the party, which Span sets.
+  // A visit away is quicker with the floors that its round's visits at home give.
+  enum Place { kAnywhere, kHome, kAway } place = kAnywhere;
 };
 
 struct Round {
@@ -45,6 +48,7 @@ struct Round {
   size_t rest = 0;
   // Its parties were chosen by the floors, and would be others once some of its answers are merged.
   bool rests_on_floors = false;
+  Dues dues;  // Only where queries probe.
 };
 
 class Itinerary {

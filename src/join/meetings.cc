@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "base/arrow_status.h"
+#include "kernel/search.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -13,6 +15,29 @@ constexpr const char* kColumn = "meetings";  // The first row has them all.
 constexpr size_t kSweeps = 2;
 
 }  // namespace
+
+uint64_t SumOfProbes(uint64_t position, std::span<const uint32_t> lists, const Deal* deal,
+                     StripeRange stripes) {
+  uint64_t sum = 0;
+  for (const uint64_t list : lists) {
+    if (list >= Probes::kMet) continue;
+    const auto meet = [&](uint32_t stripe) {
+      if (stripe - stripes.first < stripes.count) sum += Hash(list << 32 | stripe);
+    };
+    deal != nullptr
+        ? void(std::ranges::for_each(deal->PartsOf(list), meet))
+        : void(std::ranges::for_each(std::views::iota(stripes.first, stripes.first + stripes.count), meet));
+  }
+  return sum * (Hash(position) | 1);
+}
+
+void Dues::RequireMet(const MeetingsByStripe& met, const Partition& partition, StripeRange stripes) const {
+  uint64_t open = probes;
+  for (uint32_t index = 0; everywhere != 0 && index < stripes.count; ++index)
+    open += everywhere * partition.fingerprints().at(stripes.first + index);
+  for (const auto [stripe, sum] : met) open -= sum;
+  Require(open == 0, "each probe of a query to be answered once");
+}
 
 Meetings::Meetings(const arrow::RecordBatch& carry) {
   const auto column = carry.GetColumnByName(kColumn);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/choices.h"
+#include "base/count_up.h"
 #include "join/sketch.h"
 
 namespace nearjoin {
@@ -20,6 +22,8 @@ PackedParty PackParty(Party party, size_t all) {
   return packed;
 }
 
+}  // namespace
+
 Party UnpackParty(const PackedParty& packed) {
   Party party{{packed.queries().begin(), packed.queries().end()}, packed.all_but()};
   if (!packed.probe_offsets().empty())
@@ -28,7 +32,43 @@ Party UnpackParty(const PackedParty& packed) {
   return party;
 }
 
-}  // namespace
+std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties) {
+  std::vector<bool> is_member(span.size());
+  for (const auto& party : parties) {
+    for (const uint32_t query : party->Members(span.size())) is_member[query] = true;
+  }
+  std::vector<uint32_t> members = CountUpTo(span.size());
+  std::erase_if(members, [&](uint32_t query) { return !is_member[query]; });
+  return members;
+}
+
+PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members) {
+  std::vector<uint32_t> places(span.size());
+  for (uint32_t place = 0; const uint32_t query : members) places[query] = place++;
+  PackedTiles packed;
+  *packed.mutable_floors() = span.FloorsFor(members);
+  for (const auto& party : parties) {
+    std::vector<uint32_t> own = party->Members(span.size());
+    for (uint32_t& member : own) member = places[member];
+    *packed.add_parties() = PackParty({.queries = std::move(own), .probes = party->probes}, members.size());
+  }
+  return packed;
+}
+
+TileInput JoinTiles(std::vector<TileInput> tiles) {
+  if (tiles.size() == 1) return std::move(tiles.front());
+  NoteShortcut("joined tiles");
+  TileInput joined;
+  std::vector<Batch> rows;
+  for (const TileInput& tile : tiles) {
+    Require(tile.probes.size() == tile.queries.size(), "probes for each query of a joined tile");
+    rows.push_back(tile.queries.batch);
+    for (size_t query = 0; query < tile.probes.size(); ++query) joined.probes.Append(tile.probes[query]);
+    joined.floors.MergeFrom(tile.floors);
+  }
+  joined.queries = {Concatenate(rows)};
+  return joined;
+}
 
 const std::string& Packer::Whole(const Rows& queries) {
   const std::lock_guard lock(mutex_);
@@ -46,36 +86,20 @@ const PackedTiles& Packer::Sketched(const Rows& queries) {
   return sketched_;
 }
 
-PackedTiles Packer::Pack(const Span& span, std::span<const std::shared_ptr<const Party>> parties,
-                         bool may_sketch) {
-  std::vector<uint32_t> places(span.size());
-  for (const auto& party : parties) {
-    for (const uint32_t query : party->Members(span.size())) places[query] = 1;
-  }
-  const size_t needed = std::ranges::count(places, 1);
+PackedTiles Packer::Pack(const Span& span, SharedParties parties, bool may_sketch) {
+  std::vector<uint32_t> members = MembersOfAny(span, parties);
   // Sketches need no Floors::id_keys.
   const bool sketches = may_sketch && Sketched(span.queries()).queries().size() <=
-                                          needed * (Whole(span.queries()).size() / span.size() + 8);
-  Party all;
-  for (uint32_t query = 0; query < places.size(); ++query) {
-    if (std::exchange(places[query], all.queries.size()) == 1 || sketches) all.queries.push_back(query);
-  }
-
-  TileInput input = span.TileFor(all);
-  PackedTiles packed;
+                                          members.size() * (Whole(span.queries()).size() / span.size() + 8);
+  if (sketches) members = CountUpTo(span.size());
+  PackedTiles packed = PackAllButQueries(span, parties, members);
   if (sketches) {
-    packed = Sketched(input.queries);
-    input.floors.clear_id_keys();
+    packed.MergeFrom(Sketched(span.queries()));
+    packed.mutable_floors()->clear_id_keys();
   } else {
-    packed.set_queries(needed == span.size() ? Whole(input.queries)
-                                             : SealForWire(input.queries.batch, identity_));
-  }
-  *packed.mutable_floors() = std::move(input.floors);
-  for (const auto& party : parties) {
-    std::vector<uint32_t> members = party->Members(span.size());
-    for (uint32_t& member : members) member = places[member];
-    *packed.add_parties() =
-        PackParty({.queries = std::move(members), .probes = party->probes}, all.queries.size());
+    packed.set_queries(members.size() == span.size()
+                           ? Whole(span.queries())
+                           : SealForWire(Pick(span.queries().batch, std::move(members)), identity_));
   }
   return packed;
 }

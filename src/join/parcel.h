@@ -11,13 +11,24 @@
 
 namespace nearjoin {
 
+using SharedParties = std::span<const std::shared_ptr<const Party>>;
+
+// The span's queries that are in any of the parties.
+std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties);
+// A parcel of those members, without their rows.
+PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members);
+Party UnpackParty(const PackedParty& packed);
+
+// One search for several tiles of one job. Their queries probe.
+TileInput JoinTiles(std::vector<TileInput> tiles);
+
 // Packs the parcels of one span, on any thread. What they have in common is made once.
 class Packer {
  public:
   Packer(uint64_t identity, Metric metric) : identity_(identity), metric_(metric) {}
 
   // With `may_sketch`, it takes sketches if they are shorter.
-  PackedTiles Pack(const Span& span, std::span<const std::shared_ptr<const Party>> parties, bool may_sketch);
+  PackedTiles Pack(const Span& span, SharedParties parties, bool may_sketch);
 
  private:
   const std::string& Whole(const Rows& queries);

@@ -9,6 +9,7 @@
 #include "join/id_room.h"
 #include "partition/task_io.h"
 #include "plan/spec.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -32,7 +33,7 @@ void NameVisits(Round& round) {
   uint64_t name = 0;
   for (Visit& visit : round.visits) {
     if (const Party& party = *visit.party; std::exchange(named, &party) != &party) {
-      name = party.all_but ? 1 : 0;
+      name = (party.all_but ? 1 : 0) + (party.probes.size() > 0 ? 2 : 0);
       for (const auto bytes :
            {std::as_bytes(std::span(party.queries)), std::as_bytes(std::span(party.probes.offsets)),
             std::as_bytes(std::span(party.probes.values))})
@@ -44,16 +45,24 @@ void NameVisits(Round& round) {
 
 }  // namespace
 
+bool RouteAlike(const Plan& plan, const Partition& one, const Partition& other) {
+  for (uint32_t list = 0; one.deal() != other.deal() && list < ListsOf(plan); ++list) {
+    if (!std::ranges::equal(one.deal()->PartsOf(list), other.deal()->PartsOf(list))) return false;
+  }
+  return true;
+}
+
 Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : plan_(&plan),
+      stripes_{step.pass() * plan.layout().stripes(), plan.layout().stripes()},
       neighbours_(NeighboursSought(plan.spec())),
       // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
       spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
       is_last_search_(step.writes_result()),
       partition_(std::move(partition)) {
-  if (findings.router && findings.probing->rule().has_margin() && step.kind() != Step::ANSWER_SAMPLE)
-    margin_ = findings.probing->rule().margin();
+  if (findings.router && step.kind() != Step::ANSWER_SAMPLE) dues_.emplace();
+  if (dues_ && findings.probing->rule().has_margin()) margin_ = findings.probing->rule().margin();
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
   const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
@@ -101,18 +110,37 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
     round = next.rest_ > 0 ? itinerary_->RestOfRound(next.rest_, floors_, pool)
                            : itinerary_->RoundAt(next.rounds_begun_++, floors_, pool);
     next.rest_ = round.rest;
+    if (dues_)
+      next.dues_ = {next.dues_->probes + round.dues.probes, next.dues_->everywhere + round.dues.everywhere};
   }
   NameVisits(round);
   return {std::move(next), std::move(round)};
 }
 
+Span Span::Under(std::shared_ptr<const Partition> partition) const {
+  Span same = *this;
+  same.partition_ = std::move(partition);
+  return same;
+}
+
+void Span::RequireAnswered(const MeetingsByStripe& met) const {
+  if (dues_) dues_->RequireMet(met, *partition_, stripes_);
+}
+
 TileInput Span::TileFor(const Party& party) const {
   TileInput tile = TileOf(party, queries_, floors_);
-  if (!margin_) return tile;
-  tile.floors.set_margin(*margin_);
-  for (const uint32_t query : party.Members(size()))
-    tile.floors.add_own_lists(itinerary_->own_lists()[query]);
+  if (margin_) tile.floors = WithSieve(std::move(tile.floors), party.Members(size()));
   return tile;
+}
+
+Floors Span::FloorsFor(std::span<const uint32_t> members) const {
+  return margin_ ? WithSieve(FloorsAt(members, floors_), members) : FloorsAt(members, floors_);
+}
+
+Floors Span::WithSieve(Floors floors, std::span<const uint32_t> members) const {
+  floors.set_margin(*margin_);
+  for (const uint32_t query : members) floors.add_own_lists(itinerary_->own_lists()[query]);
+  return floors;
 }
 
 uint64_t Span::SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const {
@@ -129,14 +157,18 @@ uint64_t Span::SumOfSettled(const Party& party, std::span<const uint32_t> doubte
 TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) {
   if (party.SizeAmong(queries.size()) == queries.size()) return {queries, party.probes, floors};
   const std::vector<uint32_t> members = party.Members(queries.size());
-  TileInput tile{{Pick(queries.batch, members)}, party.probes};
-  if (floors.has_margin()) tile.floors.set_margin(floors.margin());
+  return {{Pick(queries.batch, members)}, party.probes, FloorsAt(members, floors)};
+}
+
+Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors) {
+  Floors some;
+  if (floors.has_margin()) some.set_margin(floors.margin());
   for (const uint32_t query : members) {
-    tile.floors.add_merits(floors.merits(static_cast<int>(query)));
-    if (!floors.own_lists().empty()) tile.floors.add_own_lists(floors.own_lists(static_cast<int>(query)));
-    if (!floors.id_keys().empty()) tile.floors.add_id_keys(floors.id_keys(static_cast<int>(query)));
+    some.add_merits(floors.merits(static_cast<int>(query)));
+    if (!floors.own_lists().empty()) some.add_own_lists(floors.own_lists(static_cast<int>(query)));
+    if (!floors.id_keys().empty()) some.add_id_keys(floors.id_keys(static_cast<int>(query)));
   }
-  return tile;
+  return some;
 }
 
 }  // namespace nearjoin

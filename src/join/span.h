@@ -35,6 +35,10 @@ struct Waypoint {
 
 // The party's share of some queries and their floors.
 TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors);
+Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors);
+
+// Whether both send each list's probes to the same stripes.
+bool RouteAlike(const Plan& plan, const Partition& one, const Partition& other);
 
 class Span {
  public:
@@ -53,12 +57,21 @@ class Span {
   // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
   // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
+  // The same under the final partition, which must RouteAlike with the one that it began under.
+  Span Under(std::shared_ptr<const Partition> partition) const;
+  // Once the search is over. Throws if its queries probe, and these are not the meetings of all its rounds.
+  void RequireAnswered(const MeetingsByStripe& met) const;
   TileInput TileFor(const Party& party) const;
+  Floors FloorsFor(std::span<const uint32_t> members) const;
   // The SumOfPositions of the party's members, but for those at the `doubted` places.
   uint64_t SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const;
 
  private:
+  Floors WithSieve(Floors floors, std::span<const uint32_t> members) const;
+
   const Plan* plan_;
+  StripeRange stripes_;
+  std::optional<Dues> dues_;
   uint32_t neighbours_;
   std::shared_ptr<const std::vector<double>> thresholds_;
   uint32_t spare_;  // Of the neighbours, those that only tell a cut-off.

@@ -18,7 +18,8 @@ TEST(Itinerary, SendsAShortQueryEverywhereEvenInAPlainJoin) {
   Pool pool;
   std::vector<float> values(2 * kRows);
   std::iota(values.begin(), values.end(), 1);
-  const Rows rows{ToBatch({Unwrap(arrow::FixedSizeListArray::FromArrays(ToArray(values), 2))})};
+  const Rows rows{ToBatch({Unwrap(arrow::FixedSizeListArray::FromArrays(ToArray(values), 2)),
+                           Cast(ToArray(CountUpTo(kRows)), arrow::uint64())})};
   const Lists lists = ivf::TrainLists(rows.vectors(), CountUpTo(kRows), /*count=*/4, /*choices=*/4,
                                       Metric::kL2, /*seed=*/0, pool);
   const auto probing = std::make_shared<Probing>();

@@ -45,7 +45,7 @@ BUGS = [
         "a stripe skipped once it has no holder",
         "src/cluster/worker/owner.cc",
         "    opened_ += delivery_.OpenLast(",
-        "    if (delivery_.open() > 0 && context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
+        "    if (!delivery_.is_idle() && context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
         "      round_.visits.pop_back();\n"
         "    else opened_ += delivery_.OpenLast(",
     ),
@@ -226,9 +226,9 @@ BUGS = [
     ),
     Bug(
         "a waypoint that counts open visits as answered",
-        "src/cluster/worker/owner.cc",
-        "awaited = delivery_.OpenStripes();",
-        "awaited;",
+        "src/cluster/worker/trail.cc",
+        "  std::erase_if(counted_,",
+        "  for (const uint64_t name : open) answered_[name];\n  std::erase_if(counted_,",
         "owner-lost",
     ),
     Bug(

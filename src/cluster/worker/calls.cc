@@ -16,6 +16,7 @@ void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnRe
   question.set_number(runtime_.Random());
   Asked& asked =
       asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kLongestRetrySeconds};
+  asked.wants_no_rows = question.has_to_park();
   PeerMessage message;
   *message.mutable_question() = std::move(question);
   asked.waits = std::move(if_silent.waits);
@@ -79,14 +80,19 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
       });
 }
 
-void Calls::OnReminder(const Address& from, uint64_t number) {
-  if (!callers_.contains({from, number})) Refuse(from, number);
+void Calls::Confirm(const Caller& caller, bool agrees) {
+  callers_.erase(*caller);
+  SayBriefly(caller->first, caller->second, agrees);
 }
 
-void Calls::Refuse(const Address& asker, uint64_t number) {
+void Calls::OnReminder(const Address& from, uint64_t number) {
+  if (!callers_.contains({from, number})) SayBriefly(from, number, /*agrees=*/false);
+}
+
+void Calls::SayBriefly(const Address& asker, uint64_t number, bool agrees) {
   PeerMessage message;
   message.mutable_answer()->set_number(number);
-  message.mutable_answer()->set_is_refusal(true);
+  message.mutable_answer()->set_is_refusal(!agrees);
   peers_.Send(asker, std::move(message));
 }
 
@@ -94,6 +100,7 @@ void Calls::OnAnswer(const Address& from, Answer answer) {
   const uint64_t number = answer.number();
   if (!asked_.contains(number)) return;
   if (answer.is_refusal()) return from == asked_.at(number).peer ? Finish(number, std::nullopt) : void();
+  if (answer.rows().empty() && asked_.at(number).wants_no_rows) return Finish(number, Reply());
   const bool is_large = answer.rows().size() >= kBytesWorthAThread && runtime_.pool().width() > 1;
   const auto unseal = [answer = std::make_shared<Answer>(std::move(answer)),
                        identity = identity_ + number]() -> std::optional<Reply> {
@@ -129,7 +136,7 @@ void Calls::Tick() {
   const double now = runtime_.Now();
   std::erase_if(callers_, [&](const auto& entry) {
     const bool is_refused = entry.second.first.expired() && now - entry.second.second >= kRefusalSeconds;
-    if (is_refused) Refuse(entry.first.first, entry.first.second);
+    if (is_refused) SayBriefly(entry.first.first, entry.first.second, /*agrees=*/false);
     return is_refused;
   });
   std::vector<uint64_t> failed;

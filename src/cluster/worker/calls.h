@@ -55,6 +55,9 @@ class Calls {
   // Runs `prepare` off the loop, a few at a time, since each makes a copy of its rows.
   void Give(const Caller& caller, std::function<Reply()> prepare);
 
+  // For a question that asks for no rows.
+  void Confirm(const Caller& caller, bool agrees);
+
   void OnReminder(const Address& from, uint64_t number);
   void OnAnswer(const Address& from, Answer answer);
   bool is_swamped() const { return runtime_.Now() < swamped_until_; }
@@ -71,12 +74,13 @@ class Calls {
     std::function<bool()> waits;
     std::optional<PeerMessage> detour;
     double detour_at = 0;
+    bool wants_no_rows = false;
   };
 
   void Detour(Asked& asked);
   bool OutlastsSilence(const Asked& asked) const;
   void Finish(uint64_t number, std::optional<Reply> reply);
-  void Refuse(const Address& asker, uint64_t number);
+  void SayBriefly(const Address& asker, uint64_t number, bool agrees);
 
   Runtime& runtime_;
   Peers& peers_;

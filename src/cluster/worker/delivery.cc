@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/choices.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 
@@ -22,18 +23,6 @@ constexpr double kGuessSeconds = 5;
 
 }  // namespace
 
-std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe) {
-  const Address& self = context.runtime.address();
-  std::vector<Address> holders = context.routes().HoldersOf(stripe);
-  const uint64_t seed = Hash(self);
-  std::ranges::sort(holders, {},
-                    [&](const Address& holder) { return std::pair(holder != self, Hash(holder, seed)); });
-  // Silence can change between two looks, so it is no key for a sort.
-  std::ranges::stable_partition(holders,
-                                [&](const Address& holder) { return !context.peers.IsSilent(holder); });
-  return holders;
-}
-
 double ShareOfFullTile(const Layout& layout, size_t queries) {
   return std::min(1.0, static_cast<double>(queries) / std::min(layout.block_rows(), layout.span_rows()));
 }
@@ -50,7 +39,7 @@ bool Delivery::WouldSketch(const Visit& visit) const {
   return visit.may_sketch && odds_.are_good() && MaySketch(context_.plan());
 }
 
-size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<const Span>& span) {
+size_t Delivery::OpenLast(std::vector<Visit>& visits) {
   if (open_.empty()) holders_version_ = context_.routes().holders_version();
   std::vector<Entry*> tiles;
   // Those that would take all the tiles unasked.
@@ -62,7 +51,7 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<cons
       break;
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
-    const size_t queries = visits.back().party->SizeAmong(span->size());
+    const size_t queries = visits.back().party->SizeAmong(span_->size());
     const bool may_ride = MayRide(context_, task_) && visits.back().party->probes.size() > 0;
     const bool is_small =
         ShareOfFullTile(context_.layout(), queries) <= kSmallShare && !(may_ride && queries >= kFewestRiders);
@@ -84,7 +73,7 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<cons
     tile->second.is_unasked = !willing.empty();
     if (willing.empty()) Offer(tile->first, tile->second);
   }
-  willing.empty() ? Post() : Send(tiles, willing.front(), span);
+  willing.empty() ? Post() : Send(tiles, willing.front());
   return tiles.size();
 }
 
@@ -105,9 +94,10 @@ bool Delivery::HasUnsent() const {
                              [](const OpenVisit& open) { return !open.is_small && open.sent_at.empty(); });
 }
 
-std::shared_ptr<const Party> Delivery::PartyOf(uint64_t visit) const {
-  const auto open = open_.find(visit);
-  return open == open_.end() ? nullptr : open->second.visit.party;
+const Visit* Delivery::Find(uint64_t number) const {
+  if (const auto open = open_.find(number); open != open_.end()) return &open->second.visit;
+  const auto parked = parking_.tiles().find(number);
+  return parked == parking_.tiles().end() ? nullptr : &parked->second.visit;
 }
 
 bool Delivery::IsWithSilentOnes(const OpenVisit& open) const {
@@ -135,7 +125,9 @@ void Delivery::Offer(uint64_t number, OpenVisit& open) {
   const double now = context_.runtime.Now();
   for (const Address& holder : holders) {
     open.offered_at.try_emplace(holder, now);
-    AddKey(offers_[holder], task_, open.visit.stripe, number).set_queries(open.queries);
+    TileKey& key = AddKey(offers_[holder], task_, open.visit.stripe, number);
+    key.set_queries(open.queries);
+    if (open.visit.place == Visit::kHome) key.set_standing(TileKey::HOME);
   }
   const double patience = std::max(gives_head_start ? 0 : kOfferAgainSeconds, UsualSeconds());
   open.offer_again_at = now + patience * std::min(++open.rounds, 3U);
@@ -151,10 +143,27 @@ void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except)
   }
 }
 
-void Delivery::OnClaim(const Address& holder, const TileKeys& tiles,
-                       const std::shared_ptr<const Span>& span) {
+void Delivery::Adopt(uint64_t number, Parking::Tile tile) {
+  const double now = context_.runtime.Now();
+  if (open_.empty()) holders_version_ = context_.routes().holders_version();
+  const size_t queries = tile.visit.party->SizeAmong(span_->size());
+  OpenVisit& open =
+      open_[number] = {.visit = std::move(tile.visit), .queries = queries, .rides = true, .opened_at = now};
+  ++riders_;
+  tile.spares.insert(tile.holder);
+  for (const Address& holder : tile.spares) open.offered_at[holder] = now;
+  // It keeps the tile, in case the one that takes over is the slower.
+  if (tile.is_parked) open.sent_at[tile.holder] = now;
+}
+
+void Delivery::OnClaim(const Address& holder, const TileKeys& tiles) {
   std::vector<Entry*> granted;
   for (const TileKey& key : tiles.keys()) {
+    if (auto parked = parking_.OnClaim(holder, key.visit())) {
+      NoteShortcut("taking over", parked->holder != holder);
+      tiles_redone_ += parked->holder == holder ? 1 : 0;
+      Adopt(key.visit(), *std::move(parked));
+    }
     const auto found = open_.find(key.visit());
     if (found != open_.end() && !found->second.packing && found->second.offered_at.contains(holder)) {
       Withdraw(key.visit(), found->second, holder);
@@ -166,11 +175,10 @@ void Delivery::OnClaim(const Address& holder, const TileKeys& tiles,
     }
   }
   Post();
-  if (!granted.empty()) Send(granted, holder, span);
+  if (!granted.empty()) Send(granted, holder);
 }
 
-void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
-                    const std::shared_ptr<const Span>& span) {
+void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder) {
   const double now = context_.runtime.Now();
   // The latest tiles may have met idle holders, while these wait behind a full queue, and small tiles
   // besides.
@@ -197,10 +205,10 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
   }
   if (is_own) return context_.peers.Send(holder, std::move(message));
 
-  if (std::exchange(packed_queries_, span->queries().batch).lock() != span->queries().batch || !packer_)
+  if (std::exchange(packed_queries_, span_->queries().batch).lock() != span_->queries().batch || !packer_)
     packer_ = std::make_shared<Packer>(context_.work->identity(), MetricOf(context_.plan().spec()));
   scope_.Persist(
-      0, [=, packer = packer_] { return packer->Pack(*span, parties, sketches); },
+      0, [=, span = span_, packer = packer_] { return packer->Pack(*span, parties, sketches); },
       [this, holder, named = std::move(message)](PackedTiles packed) {
         bool is_wanted = false;
         for (const TileKey& key : named.parcel().tiles().keys()) {
@@ -217,6 +225,7 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
 }
 
 void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {
+  parking_.OnDecline(holder, tiles);
   for (const TileKey& key : tiles.keys()) {
     const auto open = open_.find(key.visit());
     if (open == open_.end() || open->second.sent_at.erase(holder) == 0) continue;
@@ -228,6 +237,7 @@ void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {
 }
 
 void Delivery::Close(const Address& holder, const TileResult& result, const Candidates& found) {
+  if (!open_.contains(result.visit())) return parking_.OnAnswer(holder, result.visit());
   OpenVisit open = std::move(open_.extract(result.visit()).mapped());
   if (open.is_small) --small_ones_;
   if (open.rides) --riders_;
@@ -248,26 +258,36 @@ void Delivery::Close(const Address& holder, const TileResult& result, const Cand
   const std::vector<uint32_t> members = party.Members(open.queries + party.queries.size());
   Party doubted;
   for (const uint32_t place : result.doubted()) doubted.queries.push_back(members.at(place));
-  doubted_.push_back({open.visit.stripe, std::make_shared<const Party>(std::move(doubted))});
+  doubted_.push_back({.stripe = open.visit.stripe,
+                      .party = std::make_shared<const Party>(std::move(doubted)),
+                      .name = open.visit.name});
 }
 
-void Delivery::FollowUp(const std::shared_ptr<const Span>& span) {
+void Delivery::FollowUp() {
   const double seconds = std::exchange(closed_seconds_, 0);
   if (const std::optional<double> sent_at = std::exchange(closed_sent_at_, {})) {
     context_.tile_latency.Add(context_.runtime.Now() - *sent_at);
     context_.tile_scoring.Add(seconds);
   }
-  while (!doubted_.empty()) OpenLast(doubted_, span);
+  while (!doubted_.empty()) OpenLast(doubted_);
+  parking_.Post();
   Post();
 }
 
-std::set<uint32_t> Delivery::OpenStripes() const {
-  std::set<uint32_t> stripes;
-  for (const auto& [number, open] : open_) stripes.insert(open.visit.stripe);
-  return stripes;
+bool Delivery::AwaitsHome() const {
+  const auto is_home = [](const auto& open) { return open.second.visit.place == Visit::kHome; };
+  return std::ranges::any_of(open_, is_home) || std::ranges::any_of(parking_.tiles(), is_home);
+}
+
+std::set<uint64_t> Delivery::OpenNames() const {
+  std::set<uint64_t> names;
+  for (const auto& [number, open] : open_) names.insert(open.visit.name);
+  for (const auto& [number, tile] : parking_.tiles()) names.insert(tile.visit.name);
+  return names;
 }
 
 void Delivery::Tick() {
+  parking_.Tick();
   const double now = context_.runtime.Now();
   const bool rerouted = std::exchange(holders_version_, context_.routes().holders_version()) !=
                         context_.routes().holders_version();

@@ -1,6 +1,6 @@
-// Gets a block's visits scored. Each is offered to holders of its stripe, and sent to the first that claims
-// it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
-// The tiles for one holder share each message, and their queries.
+// Gets a block's visits scored. Each that is not parked is offered to holders of its stripe, and sent to the
+// first that claims it. A small tile costs less than those messages, so it is sent unasked, and offered only
+// if it is declined. The tiles for one holder share each message, and their queries.
 //
 // While most visits find next to nothing, the queries go as sketches. Those that a holder then doubts make
 // the visit again, in full.
@@ -15,8 +15,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/worker/job_context.h"
-#include "join/parcel.h"
+#include "cluster/worker/parking.h"
 #include "join/sketch.h"
 #include "join/span.h"
 
@@ -24,18 +23,6 @@ namespace nearjoin {
 
 // It bounds the results that wait at a holder, and how stale a tile's floors are.
 inline constexpr size_t kMostTilesInParcel = 16;
-
-inline TileKey& AddKey(TileKeys& tiles, TaskId task, uint32_t stripe, uint64_t visit) {
-  *tiles.mutable_task() = task.ToProto();
-  TileKey& key = *tiles.add_keys();
-  key.set_stripe(stripe);
-  key.set_visit(visit);
-  return key;
-}
-
-// The holders of a stripe, in the order in which this worker turns to them. The same order for every stripe
-// keeps the set of peers small, so each needs the queries only once. Those that have fallen silent come last.
-std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe);
 
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
@@ -45,25 +32,32 @@ bool MayRide(const JobContext& context, TaskId block);
 
 class Delivery {
  public:
-  Delivery(JobContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
+  // As in Parking, whose visits are open too.
+  Delivery(JobContext& context, TaskId task, const std::shared_ptr<const Span>& span,
+           std::function<void()> on_returned)
+      : context_(context),
+        task_(task),
+        span_(span),
+        parking_(context, task, span, std::move(on_returned)),
+        scope_(context.runtime) {}
 
-  // Takes the last visit, and those before it that go to the same holder. Returns how many. `span` has the
-  // latest floors, here and below.
-  size_t OpenLast(std::vector<Visit>& visits, const std::shared_ptr<const Span>& span);
+  Parking& parking() { return parking_; }
+  // Takes the last visit, and those before it that go to the same holder. Returns how many.
+  size_t OpenLast(std::vector<Visit>& visits);
   bool HasRoom() const;
   // Whether a visit that is worth an offer still waits for a claim.
   bool HasUnsent() const;
-  size_t open() const { return open_.size(); }
-  std::set<uint32_t> OpenStripes() const;
-  uint32_t StripeOf(uint64_t open_visit) const { return open_.at(open_visit).visit.stripe; }
+  bool is_idle() const { return open_.empty() && parking_.is_empty(); }
+  bool AwaitsHome() const;
+  std::set<uint64_t> OpenNames() const;
   // Null unless the visit is open.
-  std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
+  const Visit* Find(uint64_t number) const;
 
-  void OnClaim(const Address& holder, const TileKeys& tiles, const std::shared_ptr<const Span>& span);
+  void OnClaim(const Address& holder, const TileKeys& tiles);
   void OnDecline(const Address& holder, const TileKeys& tiles);
   // The visit must be open. FollowUp must come after the last tile of a parcel.
   void Close(const Address& holder, const TileResult& result, const Candidates& found);
-  void FollowUp(const std::shared_ptr<const Span>& span);
+  void FollowUp();
   void Tick();
 
   uint64_t tiles_redone() const { return tiles_redone_; }
@@ -90,7 +84,9 @@ class Delivery {
   // A visit's number, and its state.
   using Entry = std::pair<const uint64_t, OpenVisit>;
 
-  void Send(const std::vector<Entry*>& tiles, const Address& holder, const std::shared_ptr<const Span>& span);
+  void Send(const std::vector<Entry*>& tiles, const Address& holder);
+  // Goes on with a parked tile that a holder has claimed.
+  void Adopt(uint64_t number, Parking::Tile tile);
   // Offers and withdrawals wait for this.
   void Post();
   void Offer(uint64_t number, OpenVisit& open);
@@ -103,6 +99,8 @@ class Delivery {
 
   JobContext& context_;
   TaskId task_;
+  const std::shared_ptr<const Span>& span_;
+  Parking parking_;
   std::map<uint64_t, OpenVisit> open_;
   std::map<Address, TileKeys> offers_;
   std::map<Address, TileKeys> withdrawals_;

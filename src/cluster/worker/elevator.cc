@@ -13,40 +13,100 @@ constexpr uint64_t kRowsPerNeighbour = 4;
 // What a stop costs, with and without codes, against fetching the stripe from a peer.
 constexpr double kShareOfLoad = 0.05;
 constexpr double kShareOfCoding = 0.15;
+// A search without floors takes about half as long again.
+constexpr double kFloorPatienceSeconds = 2;
+
+// A few tiles that would need a stop of their own wait until more have gathered, or nothing else is left.
+enum Rank { kHome, kLone, kShared, kFew, kSpare, kFloorless };
 
 }  // namespace
 
-bool Elevator::IsWorthALoad(const Queue& queue) const {
-  const uint64_t neighbours = queue.queries * NeighboursSought(context_.plan().spec());
-  return !queue.stripe->is_coded() || Pays("loads", neighbours * kRowsPerNeighbour >= queue.stripe->rows());
+const Ticket* Elevator::Find(const Ticket& ticket) const {
+  for (auto line = lines_.lower_bound({ticket.stripe, {}});
+       line != lines_.end() && line->first.first == ticket.stripe; ++line) {
+    if (const auto found = line->second.tickets.find(ticket); found != line->second.tickets.end())
+      return &*found;
+  }
+  return nullptr;
 }
 
-std::optional<uint32_t> Elevator::Steer(const std::map<uint32_t, Queue>& queues) {
-  if (queues.empty() || is_loading()) return std::nullopt;
-  // Tiles that no other worker could score go first.
-  std::map<std::tuple<bool, bool, double, uint32_t>, const Queue*> order;
-  for (const auto& [number, queue] : queues)
-    order[{queue.is_shared, !IsAt(queue), queue.since, number}] = &queue;
-  const uint32_t number = std::get<uint32_t>(order.begin()->first);
-  const Queue& first = queues.at(number);
-  if (IsAt(first) && order.size() > 1) LookAhead(*std::next(order.begin())->second);
-  if (IsAt(first) || !IsWorthALoad(first)) return number;
-  if (!stop_ || !hooks_.has_tiles(stop_->number)) GoTo(number, first.stripe);
-  return std::nullopt;
+void Elevator::Add(const Ticket& ticket) {
+  Remove(ticket);
+  Line& line = lines_[{ticket.stripe, ticket.standing}];
+  line.tickets.insert(ticket);
+  line.queries += ticket.queries;
 }
 
-void Elevator::GoTo(uint32_t number, const std::shared_ptr<const StripeLog>& stripe) {
-  stop_ = {number, stripe};
+void Elevator::Remove(const Ticket& ticket) {
+  const Ticket* waiting = Find(ticket);
+  if (waiting == nullptr) return;
+  const auto line = lines_.find({waiting->stripe, waiting->standing});
+  line->second.queries -= waiting->queries;
+  line->second.tickets.erase(line->second.tickets.find(ticket));
+  if (line->second.tickets.empty()) lines_.erase(line);
+}
+
+Elevator::Choice Elevator::Weigh(const Line& line, std::shared_ptr<const StripeLog> stripe) const {
+  const Ticket& first = *line.tickets.begin();
+  const bool is_here = !context_.layout().has_elevator() || (stop_ && stop_->stripe.lock() == stripe);
+  const bool is_coded = stripe->is_coded();
+  const uint64_t neighbours = line.queries * NeighboursSought(context_.plan().spec());
+  const bool is_worth_a_stop = !is_here && Pays("loads", neighbours * kRowsPerNeighbour >= stripe->rows());
+  const bool needs_stop = is_worth_a_stop || (!is_here && !is_coded);
+  const auto rank = [&] {
+    if (first.standing == TileKey::SPARE) return kSpare;
+    if (first.standing == TileKey::FLOORLESS) return kFloorless;
+    // Where blocks come in waves, each new one must not call the elevator away from its stop.
+    if (first.standing == TileKey::HOME && !(needs_stop && visited_.contains(first.stripe))) return kHome;
+    if (needs_stop && !is_worth_a_stop) return kFew;
+    const bool is_shared = context_.routes().HoldersOf(first.stripe).size() > 1;
+    return is_shared && first.standing != TileKey::HOME ? kShared : kLone;
+  }();
+  const double order = rank >= kSpare ? -static_cast<double>(line.queries) : first.offered_at;
+  return {{rank, !is_here, first.standing != TileKey::HOME, !is_coded, order},
+          &line,
+          std::move(stripe),
+          needs_stop};
+}
+
+const Elevator::Line* Elevator::Steer(std::optional<double> idle_seconds) {
+  if (is_opening()) return nullptr;
+  std::vector<Choice> choices;
+  for (const auto& [key, line] : lines_) {
+    if (auto stripe = hooks_.stripe_at(key.first)) choices.push_back(Weigh(line, std::move(stripe)));
+  }
+  if (choices.empty()) return nullptr;
+  std::ranges::stable_sort(choices, {}, &Choice::place);
+  const Choice& best = choices.front();
+  if (best.needs_stop) {
+    if (idle_seconds) GoTo(best);
+    return nullptr;
+  }
+  if (const auto next = std::ranges::find_if(choices, &Choice::needs_stop); next != choices.end())
+    LookAhead(next->stripe);
+  const Ticket& first = *best.line->tickets.begin();
+  if (first.standing != TileKey::FLOORLESS) {
+    goes_without_floors_ = false;
+    return best.line;
+  }
+  const double waited = std::min(idle_seconds.value_or(0), context_.runtime.Now() - first.offered_at);
+  goes_without_floors_ |= !PaysInPlan("waiting for floors", true) || waited >= kFloorPatienceSeconds;
+  NoteShortcut("no floors", goes_without_floors_);
+  return goes_without_floors_ ? best.line : nullptr;
+}
+
+void Elevator::GoTo(const Choice& choice) {
+  stop_ = {choice.stripe};
+  visited_.insert(choice.line->tickets.begin()->stripe);
+  const double share = choice.stripe->is_coded() ? kShareOfLoad : kShareOfCoding;
   scope_.Try(
-      Scope::Lane::kCompute,
-      context_.Cost((stripe->is_coded() ? kShareOfLoad : kShareOfCoding) *
-                    context_.layout().stripe_seconds()),
-      WithValue([work = context_.work, findings = relay_.findings(), stripe] {
+      Scope::Lane::kCompute, context_.Cost(share * context_.layout().stripe_seconds()),
+      WithValue([work = context_.work, findings = relay_.findings(), stripe = choice.stripe] {
         work->OpenStripe(*stripe, findings);
       }),
       [this, began = context_.runtime.Now()](const auto& /*result*/) {
         stop_->is_open = true;
-        hooks_.on_loaded(context_.runtime.Now() - began);
+        hooks_.on_opened(context_.runtime.Now() - began);
       },
       [this](const Error& error) {
         stop_.reset();
@@ -54,12 +114,11 @@ void Elevator::GoTo(uint32_t number, const std::shared_ptr<const StripeLog>& str
       });
 }
 
-void Elevator::LookAhead(const Queue& next) {
-  if (stop_->has_looked_ahead || !IsWorthALoad(next)) return;
-  stop_->has_looked_ahead = true;
+void Elevator::LookAhead(const std::shared_ptr<const StripeLog>& next) {
+  if (!stop_ || std::exchange(stop_->has_looked_ahead, true)) return;
   const auto ignore = [](const auto& /*result*/) {};
-  scope_.Try(Scope::Lane::kStore, 0,
-             WithValue([work = context_.work, stripe = next.stripe] { stripe->Prefetch(); }), ignore, ignore);
+  scope_.Try(Scope::Lane::kStore, 0, WithValue([work = context_.work, next] { next->Prefetch(); }), ignore,
+             ignore);
 }
 
 }  // namespace nearjoin

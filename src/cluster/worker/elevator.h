@@ -1,61 +1,85 @@
-// Chooses which stripe a holder serves next, and brings that stripe's values from scratch into memory if
-// it has no codes or enough queries wait for it. A few queries fetch single values instead. It changes no
-// answer.
+// Chooses which of the tiles that wait at a holder go next, and at which stripe it stops. No row depends on
+// it.
 //
-// It is idle, or loads a stripe's values, or stops at that stripe. It stays while tiles wait there, and then
-// goes to the stripe that has waited longest. So the busier the holder, the more it serves at each stop.
+// A stop codes a stripe if need be, and brings its values from scratch into memory. A few queries on a coded
+// stripe need none, since they can fetch single values. Nor does a plan whose stripes are in memory.
+//
+// Tiles wait in a line for each stripe and standing. The elevator is idle, or opens a stripe, or stops there,
+// and takes the lines in this order:
+// 1. Tiles at home, since all others wait for their floors.
+// 2. Visitors of stripes that no other worker holds.
+// 3. Those of shared stripes, which other copies can take over. That evens out the end.
+// 4. Tiles that wait at other copies.
+// 5. Tiles that have no floors yet, once it has been idle for a while.
+// Among equals it stays, and then goes where tiles have waited longest. So the busier the holder, the more it
+// serves at each stop.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "cluster/worker/findings_relay.h"
+#include "cluster/worker/ticket.h"
 
 namespace nearjoin {
 
 class Elevator {
  public:
-  // The tiles on offer for a stripe that is ready.
-  struct Queue {
-    std::shared_ptr<const StripeLog> stripe;
+  struct Line {
+    std::set<Ticket> tickets;  // Never empty.
     uint64_t queries = 0;
-    double since = INFINITY;
-    bool is_shared = false;  // Other workers hold the stripe too.
   };
+  using Lines = std::map<std::pair<uint32_t, TileKey::Standing>, Line>;
 
   struct Hooks {
-    std::function<bool(uint32_t stripe)> has_tiles;  // Claimed or running.
-    std::function<void(double seconds)> on_loaded;
+    std::function<std::shared_ptr<const StripeLog>(uint32_t)> stripe_at;  // Null unless it is ready.
+    std::function<void(double seconds)> on_opened;
     Scope::OnError on_error;
   };
 
   Elevator(JobContext& context, const FindingsRelay& relay, Hooks hooks)
       : context_(context), relay_(relay), hooks_(std::move(hooks)) {}
 
-  // The stripe whose tiles may be claimed now, if any.
-  std::optional<uint32_t> Steer(const std::map<uint32_t, Queue>& queues);
-  bool is_loading() const { return stop_ && !stop_->is_open; }
+  const Lines& lines() const { return lines_; }
+  // Null unless it waits here.
+  const Ticket* Find(const Ticket& ticket) const;
+  // It replaces any that waits for the same tile.
+  void Add(const Ticket& ticket);
+  void Remove(const Ticket& ticket);
+
+  // The line that may be served now, if any. `idle_seconds` is empty while tiles are claimed or running.
+  const Line* Steer(std::optional<double> idle_seconds);
+  bool is_opening() const { return stop_ && !stop_->is_open; }
 
  private:
   struct Stop {
-    uint32_t number;
     std::weak_ptr<const StripeLog> stripe;
     bool is_open = false;
     bool has_looked_ahead = false;
   };
 
-  bool IsAt(const Queue& queue) const { return stop_ && stop_->stripe.lock() == queue.stripe; }
-  bool IsWorthALoad(const Queue& queue) const;
-  void GoTo(uint32_t number, const std::shared_ptr<const StripeLog>& stripe);
+  struct Choice {
+    std::tuple<int, bool, bool, bool, double> place;
+    const Line* line;
+    std::shared_ptr<const StripeLog> stripe;
+    bool needs_stop;
+  };
+
+  Choice Weigh(const Line& line, std::shared_ptr<const StripeLog> stripe) const;
+  void GoTo(const Choice& choice);
   // Starts the disk on the likely next stop.
-  void LookAhead(const Queue& next);
+  void LookAhead(const std::shared_ptr<const StripeLog>& next);
 
   JobContext& context_;
   const FindingsRelay& relay_;
   Hooks hooks_;
+  Lines lines_;
   std::optional<Stop> stop_;
+  std::set<uint32_t> visited_;
+  bool goes_without_floors_ = false;
   Scope scope_{context_.runtime};
 };
 

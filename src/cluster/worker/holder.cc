@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/choices.h"
 #include "cluster/worker/loading/borrowing.h"
 #include "cluster/worker/spread_order.h"
 #include "plan/steps.h"
@@ -20,17 +21,30 @@ constexpr double kLeastRoom = 1.0 / 64;
 constexpr double kUnaskedRoom = 2;
 constexpr double kRememberedPace = 0.8;  // After each tile. Visitors cost far less than queries at home.
 constexpr double kTrustedWaits = 3;      // A queue's forecast counts up to so many times its age.
+constexpr double kTidySeconds = 1;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 // Long tiles hardly gain from sharing a parcel. Those that another holder could take sooner even lose.
 constexpr double kLongestParcelSeconds = 8;
 constexpr double kLongestSharedParcelSeconds = 0.5;
 
+// A search counts its pairs as a whole, so its queries share them by their probes.
+uint64_t PairsBefore(const TileInput& input, uint64_t pairs, size_t query) {
+  if (input.probes.values.empty()) return query == 0 ? 0 : pairs;
+  return static_cast<uint64_t>(static_cast<double>(pairs) *
+                               (1.0 * input.probes.offsets[query] / input.probes.values.size()));
+}
+
+// Rounded down, so that the shares add up exactly, and to no more.
+double ShareOfRoom(double room, size_t tiles) { return std::floor(room / tiles * 0x1p20) * 0x1p-20; }
+
 }  // namespace
 
 void Holder::Follow(const Orders& orders) {
   if (!orders.stands_by()) Hold(orders.holdings());
   winds_down_ = orders.winds_down();
+  if (winds_down_ || orders.stands_by()) TurnAway(&Ticket::is_parked);
+  tidied_at_ = 0;
 }
 
 void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
@@ -69,6 +83,7 @@ StripesByNumber Holder::BuiltStripes() const {
 }
 
 void Holder::OnQuestion(const Caller& caller, const Question& question) {
+  if (question.has_to_park()) inbox_.OnPiece(caller, question.to_park(), !winds_down_);
   if (question.has_cached_object()) Lend(context_, caller, question);
   if (const auto held = loaders_.find(question.slot().stripe());
       question.has_slot() && held != loaders_.end())
@@ -82,28 +97,63 @@ void Holder::OnQuestion(const Caller& caller, const Question& question) {
 void Holder::Receive(const Address& from, PeerMessage& message) {
   if (message.has_offer()) OnOffer(from, message.offer());
   if (message.has_withdraw()) OnWithdraw(from, message.withdraw());
+  if (message.has_floors()) inbox_.OnFloors(std::move(*message.mutable_floors()));
   if (message.has_parcel()) OnParcel(from, std::move(*message.mutable_parcel()));
 }
 
 void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
   for (const TileKey& key : tiles.keys()) {
     Ticket ticket(owner, tiles.task(), key);
-    if (running_.contains(ticket) || claimed_at_.contains(ticket)) continue;
-    ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
-    const auto stripe = StripeAt(ticket.stripe);
-    ticket.rides = (MayRide(context_, ticket.task) && loading_.relay.findings().router) ||
-                   (context_.layout().has_elevator() && !(stripe && stripe->is_coded()));
-    ticket.offered_at = context_.runtime.Now();
-    offers_.insert(ticket);
+    const Ticket* waiting = elevator_.Find(ticket);
+    ticket.is_parked =
+        waiting != nullptr ? waiting->is_parked : key.is_parked() && owner == context_.runtime.address();
+    Queue(std::move(ticket));
   }
   ClaimMore();
+}
+
+// A ticket that comes again keeps its place, unless its standing has risen.
+void Holder::Queue(Ticket ticket) {
+  if (running_.contains(ticket) || claimed_at_.contains(ticket)) return inbox_.Drop(ticket);
+  if (const Ticket* waiting = elevator_.Find(ticket);
+      waiting != nullptr && waiting->is_parked == ticket.is_parked) {
+    const auto is_last = [](const Ticket& one) { return one.standing >= TileKey::FLOORLESS; };
+    if (is_last(ticket) || !is_last(*waiting)) return;
+  }
+  const auto stripe = StripeAt(ticket.stripe);
+  ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
+  ticket.rides = ticket.is_parked || ticket.standing == TileKey::SPARE ||
+                 (MayRide(context_, ticket.task) && loading_.relay.findings().router) ||
+                 (context_.layout().has_elevator() && !(stripe && stripe->is_coded()));
+  ticket.offered_at = context_.runtime.Now();
+  if (ticket.rides) offers_.erase(ticket);
+  ticket.rides ? elevator_.Add(ticket) : void(offers_.insert(ticket));
+  if (!ticket.rides) elevator_.Remove(ticket);
+}
+
+void Holder::Forget(const Ticket& ticket) {
+  offers_.erase(ticket);
+  claimed_at_.erase(ticket);
+  elevator_.Remove(ticket);
+  inbox_.Drop(ticket);
+}
+
+void Holder::TurnAway(const std::function<bool(const Ticket&)>& passes) {
+  std::erase_if(offers_, passes);
+  std::vector<Ticket> tickets;
+  for (const Elevator::Line& line : elevator_.lines() | std::views::values)
+    std::ranges::copy_if(line.tickets, std::back_inserter(tickets), passes);
+  for (const Ticket& ticket : tickets) Forget(ticket);
+  std::erase_if(tickets, [&](const Ticket& ticket) {
+    return !ticket.is_parked || !context_.routes().TakesPart(ticket.owner);
+  });
+  Decline(tickets);
 }
 
 void Holder::OnWithdraw(const Address& owner, const TileKeys& tiles) {
   for (const TileKey& key : tiles.keys()) {
     const Ticket ticket(owner, tiles.task(), key);
-    offers_.erase(ticket);
-    claimed_at_.erase(ticket);
+    Forget(ticket);
     if (const auto running = running_.find(ticket); running != running_.end()) *running->second = false;
   }
   ClaimMore();
@@ -114,8 +164,7 @@ double Holder::ShareOutRoom(std::span<Ticket> parcel) const {
   size_t queries = 0;
   for (const Ticket& ticket : parcel) queries += ticket.queries;
   const double room = queries == 0 ? 1 : std::max(kLeastRoom, ShareOfFullTile(context_.layout(), queries));
-  // Rounded down, so that the shares add up exactly, and to no more.
-  for (Ticket& ticket : parcel) ticket.room = std::floor(room / parcel.size() * 0x1p20) * 0x1p-20;
+  for (Ticket& ticket : parcel) ticket.room = ShareOfRoom(room, parcel.size());
   return room;
 }
 
@@ -132,53 +181,32 @@ bool Holder::TakesTiles() const {
          std::ranges::none_of(loaders_ | std::views::values, &Loader::is_building);
 }
 
-bool Holder::HasTilesOf(uint32_t stripe) const {
-  return std::ranges::count(claimed_at_ | std::views::keys, stripe, &Ticket::stripe) +
-             std::ranges::count(running_ | std::views::keys, stripe, &Ticket::stripe) >
-         0;
-}
-
-std::map<uint32_t, Elevator::Queue> Holder::Queues() const {
-  std::map<uint32_t, Elevator::Queue> queues;
-  for (const Ticket& offer : offers_) {
-    if (!offer.rides) continue;
-    Elevator::Queue& queue = queues[offer.stripe];
-    queue.queries += offer.queries;
-    queue.since = std::min(queue.since, offer.offered_at);
+std::map<uint32_t, double> Holder::SecondsOfLines() const {
+  std::map<uint32_t, double> seconds;
+  for (const auto& [key, line] : elevator_.lines()) {
+    if (key.second != TileKey::SPARE && StripeAt(key.first))
+      seconds[key.first] +=
+          static_cast<double>(line.queries) * ridden_seconds_ / std::max(1.0, ridden_queries_);
   }
-  for (auto& [number, queue] : queues) {
-    queue.stripe = StripeAt(number);
-    queue.is_shared = context_.routes().HoldersOf(number).size() > 1;
-  }
-  std::erase_if(queues, [](const auto& queue) { return !queue.second.stripe; });
-  return queues;
-}
-
-double Holder::SecondsOfQueues() const {
-  if (ridden_queries_ == 0) return 0;
-  double queries = 0;
-  for (const auto& [number, queue] : Queues()) queries += static_cast<double>(queue.queries);
-  return queries * ridden_seconds_ / ridden_queries_;
+  return seconds;
 }
 
 void Holder::ClaimMore() {
-  if (offers_.empty() || !TakesTiles()) return;
   // Tiles that no other worker could score go first.
-  for (const bool shared : {false, true}) {
-    if (!Claim(shared, [&](const Ticket& offer) { return !offer.rides && offer.is_shared == shared; }))
-      return;
-  }
-  for (auto queues = Queues(); const auto stripe = elevator_.Steer(queues); queues.erase(*stripe)) {
-    if (!Claim(false, [&](const Ticket& offer) { return offer.rides && offer.stripe == stripe; })) return;
+  if (!TakesTiles() || !ClaimOffers(/*shared=*/false) || !ClaimOffers(/*shared=*/true)) return;
+  for (const Elevator::Line* line = nullptr; line == nullptr || (Serve(*line) && RoomLeft() > 0);) {
+    const bool is_idle = running_.empty() && claimed_at_.empty();
+    line = elevator_.Steer(is_idle ? std::optional(context_.runtime.Now() - idle_since_) : std::nullopt);
+    if (line == nullptr) return;
   }
 }
 
-bool Holder::Claim(bool shared, const std::function<bool(const Ticket&)>& passes) {
-  double room = RoomLeft();
+bool Holder::ClaimOffers(bool shared) {
   const double most = std::min<double>((shared ? kLongestSharedParcelSeconds : kLongestParcelSeconds) /
                                            laps_.Usual(context_.layout().tile_seconds()),
                                        kMostTilesInParcel);
-  for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
+  bool has_room = RoomLeft() > 0;
+  for (auto offer = offers_.begin(); offer != offers_.end() && has_room;) {
     std::vector<Ticket> parcel;
     // This worker's own tiles cost no message, and each gets the latest floors.
     const auto may_join = [&](const Ticket& first) {
@@ -186,18 +214,42 @@ bool Holder::Claim(bool shared, const std::function<bool(const Ticket&)>& passes
              first.owner != context_.runtime.address();
     };
     for (; offer != offers_.end() && (parcel.empty() || may_join(parcel.front())); ++offer) {
-      if (passes(*offer) && StripeAt(offer->stripe)) parcel.push_back(*offer);
+      if (offer->is_shared == shared && StripeAt(offer->stripe)) parcel.push_back(*offer);
     }
-    if (parcel.empty()) break;
-    room -= ShareOutRoom(parcel);
-    if (room < 0) break;
-    Tell(&PeerMessage::mutable_claim, parcel);
-    for (const Ticket& ticket : parcel) {
-      claimed_at_[ticket] = context_.runtime.Now();
-      offers_.erase(ticket);
-    }
+    has_room = parcel.empty() || (Claim(std::move(parcel)) && RoomLeft() > 0);
   }
-  return room > 0;
+  return has_room;
+}
+
+bool Holder::Claim(std::vector<Ticket> parcel) {
+  if (ShareOutRoom(parcel) > RoomLeft()) return false;
+  TellOwners(context_.peers, &PeerMessage::mutable_claim, parcel);
+  for (const Ticket& ticket : parcel) {
+    Forget(ticket);
+    claimed_at_[ticket] = context_.runtime.Now();
+  }
+  return true;
+}
+
+bool Holder::Serve(const Elevator::Line& line) {
+  const Ticket& first = *line.tickets.begin();
+  // Their own holder begins at the other end.
+  if (first.standing == TileKey::SPARE) return Claim({*line.tickets.rbegin()});
+  if (!first.is_parked) return Claim({first});
+  // The plan has room for the queries of one span, and joining copies them.
+  const auto& probing = loading_.relay.findings().probing;
+  const double probes = probing ? std::max(1.0, probing->mean_probes()) : INFINITY;
+  const double most =
+      std::min<double>(context_.layout().span_rows(), MostProbes(context_.plan()) / probes) / 2;
+  std::vector<Ticket> joined;
+  for (double queries = 0; const Ticket& ticket : line.tickets) {
+    queries += ticket.queries;
+    if (!ticket.is_parked || (queries > most && !joined.empty())) break;
+    joined.push_back(ticket);
+  }
+  if (ShareOutRoom(joined) > RoomLeft()) return false;
+  ScoreParked(std::move(joined));
+  return true;
 }
 
 void Holder::Rest(const Error& error) {
@@ -205,142 +257,213 @@ void Holder::Rest(const Error& error) {
   resting_until_ = context_.runtime.Now() + kRestSeconds;
 }
 
-void Holder::Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel) {
-  TileKeys tiles;
-  for (const Ticket& ticket : parcel) AddKey(tiles, ticket.task, ticket.stripe, ticket.visit);
-  if (!parcel.empty()) context_.peers.Send(parcel.front().owner, kind, tiles);
+std::function<TileInput()> Holder::OwnInputOf(const Ticket& ticket) const {
+  const Owner* owner = owner_of_(ticket.task.ToProto());
+  return owner != nullptr ? owner->InputOf(ticket.visit) : nullptr;
+}
+
+void Holder::Run(const Ticket& ticket) {
+  if (running_.empty()) lap_start_ = context_.runtime.Now();
+  running_[ticket] = std::make_shared<std::atomic<bool>>(true);
+}
+
+void Holder::ScoreParked(std::vector<Ticket> tickets) {
+  std::vector<std::function<TileInput()>> inputs;
+  std::erase_if(tickets, [&](const Ticket& ticket) {
+    auto input = ticket.owner == context_.runtime.address() ? OwnInputOf(ticket) : inbox_.Take(ticket);
+    elevator_.Remove(ticket);
+    return !input || !inputs.emplace_back(std::move(input));
+  });
+  if (tickets.empty()) return;
+  for (Ticket& ticket : tickets) {
+    // However small it is, so that the tiles that come meanwhile are joined.
+    ticket.room = ShareOfRoom(1, tickets.size());
+    Run(ticket);
+  }
+  const auto join = [inputs = std::move(inputs)] {
+    std::vector<TileInput> tiles;
+    tiles.reserve(inputs.size());
+    for (const auto& input : inputs) tiles.push_back(input());
+    return JoinTiles(std::move(tiles));
+  };
+  const auto score = [this, stripe = StripeAt(tickets.front().stripe), tickets](auto input) {
+    ScoreAll({{tickets, stripe, std::move(input)}});
+  };
+  if (!context_.layout().inbox_on_scratch()) return score(join);
+  scope_.Try(
+      Scope::Lane::kStore, 0, join,
+      [score](TileInput read) {
+        score([input = std::make_shared<TileInput>(std::move(read))] { return std::move(*input); });
+      },
+      [this, score](const Error& error) {
+        inbox_.NoteFailure(error);
+        score([] { return std::nullopt; });
+      });
 }
 
 void Holder::OnParcel(const Address& owner, Parcel parcel) {
-  const double now = context_.runtime.Now();
   std::vector<Ticket> tickets;
   bool is_unasked = false;
+  bool needs_stop = elevator_.is_opening();
   // A parcel that comes after its claim has lapsed took at least that long.
   double waited = kClaimSeconds + claim_latency_.Usual(0);
   for (const TileKey& key : parcel.tiles().keys()) {
     Ticket& ticket = tickets.emplace_back(owner, parcel.tiles().task(), key);
     is_unasked = key.queries() > 0;
-    offers_.erase(ticket);
-    if (const auto claim = claimed_at_.extract(ticket)) {
-      waited = now - claim.mapped();
-      ticket.queries = claim.key().queries;
-      ticket.rides = claim.key().rides;
+    needs_stop |= StripeAt(ticket.stripe) && !StripeAt(ticket.stripe)->is_coded();
+    if (const auto claim = claimed_at_.find(ticket); claim != claimed_at_.end()) {
+      waited = context_.runtime.Now() - claim->second;
+      ticket = claim->first;
     }
+    Forget(ticket);
   }
   if (!is_unasked) claim_latency_.Add(waited);
-  const auto is_coded = [&](const Ticket& ticket) {
-    return !StripeAt(ticket.stripe) || StripeAt(ticket.stripe)->is_coded();
-  };
-  if (is_unasked && !(TakesTiles() && RoomLeft() > -kUnaskedRoom && std::ranges::all_of(tickets, is_coded)))
-    return Tell(&PeerMessage::mutable_decline, tickets);
+  if (is_unasked && (needs_stop || !TakesTiles() || RoomLeft() <= -kUnaskedRoom)) return Decline(tickets);
   ShareOutRoom(tickets);
 
-  if (running_.empty()) lap_start_ = now;
   const auto unpacker =
       std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
-  std::vector<Tile> tiles;
+  std::vector<Search> searches;
   std::vector<Ticket> declined;
   for (int next = 0; const Ticket& ticket : tickets) {
-    Tile tile{ticket, StripeAt(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
-    if (!tile.stripe && is_unasked) declined.push_back(ticket);
-    if (!tile.stripe || running_.contains(ticket)) continue;
+    Search search{
+        {ticket}, StripeAt(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
+    if (!search.stripe && is_unasked) declined.push_back(ticket);
+    if (!search.stripe || running_.contains(ticket)) continue;
     if (owner == context_.runtime.address()) {
-      const Owner* own = owner_of_(parcel.tiles().task());
-      const auto input = own != nullptr ? own->InputOf(ticket.visit) : nullptr;
+      const auto input = OwnInputOf(ticket);
       if (!input) continue;
-      tile.input = input;
+      search.input = input;
     }
-    running_[ticket] = std::make_shared<std::atomic<bool>>(true);
-    tiles.push_back(std::move(tile));
+    Run(ticket);
+    searches.push_back(std::move(search));
   }
-  Tell(&PeerMessage::mutable_decline, declined);
-  tiles.empty() ? ClaimMore() : void(ScoreAll(std::move(tiles), unpacker));
+  Decline(declined);
+  searches.empty() ? ClaimMore() : void(ScoreAll(std::move(searches), unpacker));
 }
 
-Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
-  const Step& step = StepAt(context_.plan(), tile.ticket.task.step);
-  const auto wanted = running_.at(tile.ticket);
-  const bool is_own = tile.ticket.owner == context_.runtime.address();
+Future<std::optional<Holder::Outcome>> Holder::Score(const Search& search) {
+  const Step& step = StepAt(context_.plan(), search.tickets.front().task.step);
+  std::vector<Life> wanted;
+  wanted.reserve(search.tickets.size());
+  for (const Ticket& ticket : search.tickets) wanted.push_back(running_.at(ticket));
+  const auto score = [work = context_.work, findings = loading_.relay.findings(),
+                      partition = loading_.relay.partition(), kind = step.kind(), search, wanted,
+                      self = context_.runtime.address(), life = scope_.life()]() -> std::optional<Outcome> {
+    const bool is_wanted = std::ranges::any_of(wanted, [](const Life& one) { return one->load(); });
+    std::optional<TileInput> input = is_wanted ? search.input() : std::nullopt;
+    if (!input) return std::nullopt;
+    input->is_wanted = life.get();
+    const Scored scored = work->Score(*search.stripe, findings, kind, *input);
+    Outcome outcome{.fetched = scored.fetched};
+    const size_t all = input->queries.size();
+    for (size_t first = 0; const Ticket& ticket : search.tickets) {
+      const size_t end = search.tickets.size() == 1 ? all : first + ticket.queries;
+      TileResult& result = outcome.results.emplace_back();
+      result.set_visit(ticket.visit);
+      result.set_stripe_fingerprint(search.stripe->fingerprint());
+      result.set_pairs(PairsBefore(*input, scored.pairs, end) - PairsBefore(*input, scored.pairs, first));
+      result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
+      for (size_t query = first; query < std::min(end, input->probes.size()); ++query) {
+        result.set_probes(result.probes() + SumOfProbes(input->queries.positions()[query],
+                                                        input->probes[query], partition->deal(),
+                                                        {ticket.stripe, 1}));
+      }
+      Candidates& found = outcome.candidates.emplace_back(
+          search.tickets.size() == 1 ? scored.candidates : scored.candidates.Slice(first, end - first));
+      if (ticket.owner != self && found.size() > 0)
+        *result.mutable_candidates() = SealCandidates(std::exchange(found, {}), work->identity());
+      first = end;
+    }
+    return outcome;
+  };
+  const double cost =
+      context_.Cost(step.task_seconds() / context_.layout().stripes() * search.tickets.size());
   return scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
-    scope_.Try(
-        Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
-        [work = context_.work, findings = loading_.relay.findings(), kind = step.kind(), tile, wanted, is_own,
-         life = scope_.life()]() -> std::optional<Outcome> {
-          std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
-          if (!input) return std::nullopt;
-          input->is_wanted = life.get();
-          Scored scored = work->Score(*tile.stripe, findings, kind, *input);
-          Outcome outcome{.fetched = std::move(scored.fetched)};
-          outcome.result.set_visit(tile.ticket.visit);
-          outcome.result.set_stripe_fingerprint(tile.stripe->fingerprint());
-          outcome.result.set_pairs(scored.pairs);
-          outcome.result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
-          if (is_own) {
-            outcome.candidates = std::move(scored.candidates);
-          } else if (scored.candidates.size() > 0) {
-            *outcome.result.mutable_candidates() = SealCandidates(scored.candidates, work->identity());
-          }
-          return outcome;
-        },
-        done,
-        [this, done](const Error& error) {
-          Rest(error);
-          done(std::nullopt);
-        });
+    scope_.Try(Scope::Lane::kCompute, cost, score, done, [this, done](const Error& error) {
+      Rest(error);
+      done(std::nullopt);
+    });
   });
 }
 
-Detached Holder::ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker) {
-  const Ticket& first = tiles.front().ticket;
-  PeerMessage reply;
-  ParcelResult& result = *reply.mutable_result();
-  *result.mutable_task() = first.task.ToProto();
-  std::vector<Candidates> candidates;
+void Holder::CountSeconds(const Search& search, Outcome& outcome, double seconds) {
+  uint64_t queries = 0;
+  for (const Ticket& ticket : search.tickets) queries += ticket.queries;
+  if (ShareOfFullTile(context_.layout(), queries) > 0.5) laps_.Add(seconds);
+  if (search.tickets.front().rides) {
+    ridden_seconds_ = kRememberedPace * ridden_seconds_ + seconds;
+    ridden_queries_ = kRememberedPace * ridden_queries_ + static_cast<double>(queries);
+  }
+  context_.CountReads(outcome.fetched);
+  for (auto ticket = search.tickets.begin(); TileResult& result : outcome.results) {
+    context_.counters.set_pairs(context_.counters.pairs() + result.pairs());
+    result.set_seconds(static_cast<float>(queries == 0 ? seconds : seconds * ticket++->queries / queries));
+  }
+}
+
+Detached Holder::ScoreAll(std::vector<Search> searches, std::shared_ptr<const Unpacker> unpacker) {
+  std::map<std::pair<TaskId, Address>, std::pair<ParcelResult, std::vector<Candidates>>> answers;
   std::vector<Ticket> declined;
-  for (const Tile& tile : tiles) {
-    std::optional<Outcome> outcome = declined.empty() ? co_await Score(tile) : std::nullopt;
+  for (Search& search : searches) {
+    std::optional<Outcome> outcome = declined.empty() ? co_await Score(search) : std::nullopt;
+    search.input = nullptr;
     idle_since_ = context_.runtime.Now();
     const double seconds = idle_since_ - std::exchange(lap_start_, idle_since_);
     busy_seconds_ += seconds;
-    if (!outcome && *running_.at(tile.ticket)) declined.push_back(tile.ticket);
-    if (!outcome) continue;
-    if (ShareOfFullTile(context_.layout(), tile.ticket.queries) > 0.5) laps_.Add(seconds);
-    if (tile.ticket.rides) {
-      ridden_seconds_ = kRememberedPace * ridden_seconds_ + seconds;
-      ridden_queries_ = kRememberedPace * ridden_queries_ + tile.ticket.queries;
+    if (outcome) CountSeconds(search, *outcome, seconds);
+    for (size_t place = 0; const Ticket& ticket : search.tickets) {
+      if (!outcome && *running_.at(ticket)) declined.push_back(ticket);
+      if (!outcome) continue;
+      auto& [result, candidates] = answers[{ticket.task, ticket.owner}];
+      *result.add_tiles() = std::move(outcome->results[place]);
+      candidates.push_back(std::move(outcome->candidates[place++]));
     }
-    context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
-    context_.CountReads(outcome->fetched);
-    outcome->result.set_seconds(static_cast<float>(seconds));
-    *result.add_tiles() = std::move(outcome->result);
-    candidates.push_back(std::move(outcome->candidates));
   }
-  for (const Tile& tile : tiles) running_.erase(tile.ticket);
-  if (const std::optional<bool> intact = unpacker->is_intact()) context_.peers.NoteRows(first.owner, *intact);
-  Tell(&PeerMessage::mutable_decline, declined);
-  if (first.owner != context_.runtime.address()) {
-    if (!candidates.empty()) context_.peers.Send(first.owner, std::move(reply));
-  } else if (Owner* owner = owner_of_(result.task())) {
-    owner->OnCandidates(first.owner, result, std::move(candidates));
+  for (const Search& search : searches) {
+    for (const Ticket& ticket : search.tickets) running_.erase(ticket);
+  }
+  if (const std::optional<bool> intact = unpacker ? unpacker->is_intact() : std::nullopt)
+    context_.peers.NoteRows(searches.front().tickets.front().owner, *intact);
+  Decline(declined);
+  for (auto& [block, answer] : answers) {
+    auto& [result, candidates] = answer;
+    *result.mutable_task() = block.first.ToProto();
+    if (block.second != context_.runtime.address()) {
+      PeerMessage reply;
+      *reply.mutable_result() = std::move(result);
+      context_.peers.Send(block.second, std::move(reply));
+    } else if (Owner* owner = owner_of_(result.task())) {
+      owner->OnCandidates(block.second, result, std::move(candidates));
+    }
   }
   ClaimMore();
 }
 
 void Holder::Tick() {
+  const double now = context_.runtime.Now();
   for (auto& [stripe, loader] : loaders_) loader.Tick();
+  inbox_.Tick();
   idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
-  const double lapsed_before = context_.runtime.Now() - std::max(kClaimSeconds, claim_latency_.Late(0));
+  const double lapsed_before = now - std::max(kClaimSeconds, claim_latency_.Late(0));
   std::erase_if(claimed_at_, [&](const auto& claim) { return claim.second < lapsed_before; });
-  // Stale offers can be dropped, because owners repeat any offer that is still open.
-  std::erase_if(offers_, [&](const Ticket& offer) {
-    return !context_.routes().TakesPart(offer.owner) || !loaders_.contains(offer.stripe);
-  });
+  // Stale tickets can go, because owners repeat any offer that is still open. Routes may come before orders.
+  const auto is_stale = [&](const Ticket& ticket) {
+    return !context_.routes().TakesPart(ticket.owner) ||
+           !(loaders_.contains(ticket.stripe) ||
+             (ticket.is_parked && context_.routes().Holds(context_.runtime.address(), ticket.stripe)));
+  };
+  std::erase_if(offers_, is_stale);
+  if (tidied_at_ == 0 || now - tidied_at_ >= kTidySeconds) {
+    tidied_at_ = now;
+    TurnAway(is_stale);
+  }
   ClaimMore();
 }
 
 double Holder::IdleSeconds() const {
   const bool loading = std::ranges::any_of(loaders_, [](const auto& held) { return !held.second.stripe(); });
-  return loading || elevator_.is_loading() || !running_.empty() ? 0 : context_.runtime.Now() - idle_since_;
+  return loading || elevator_.is_opening() || !running_.empty() ? 0 : context_.runtime.Now() - idle_since_;
 }
 
 void Holder::Describe(Heartbeat& heartbeat) const {
@@ -349,14 +472,20 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
+  const double now = context_.runtime.Now();
+  const auto report = [&](const Ticket& ticket, double seconds) {
+    if (seconds <= 1 || !StripeAt(ticket.stripe)) return;
+    float& longest = (*heartbeat.mutable_waits())[ticket.stripe];
+    longest = std::max(longest, static_cast<float>(seconds));
+  };
+  const auto waited = [&](const Ticket& ticket) { return now - std::max(ticket.offered_at, built_at_); };
+  for (const Ticket& offer : offers_) report(offer, waited(offer));
   // Tiles wait long for a sound elevator too. What tells a slow one is the work that it has left.
-  const double left = SecondsOfQueues() + context_.runtime.Now() - idle_since_;
-  for (const Ticket& offer : offers_) {
-    const double waited = context_.runtime.Now() - std::max(offer.offered_at, built_at_);
-    const auto seconds = static_cast<float>(offer.rides ? std::min(kTrustedWaits * waited, left) : waited);
-    if (seconds <= 1 || !StripeAt(offer.stripe)) continue;
-    float& longest = (*heartbeat.mutable_waits())[offer.stripe];
-    longest = std::max(longest, seconds);
+  double left = now - idle_since_;
+  for (const auto& [stripe, seconds] : SecondsOfLines()) left += seconds;
+  for (const auto& [key, line] : elevator_.lines()) {
+    const Ticket& first = *line.tickets.begin();
+    if (first.standing < TileKey::FLOORLESS) report(first, std::min(kTrustedWaits * waited(first), left));
   }
   heartbeat.set_underused(idle_share_ > kUnderusedShare);
 }

@@ -1,17 +1,19 @@
 // The side of a worker that holds stripes and scores tiles on them.
 //
-// Only offers queue here, and they are tiny. The holder claims the oldest block's tiles when it is about
-// to run out of work, so a slow holder takes little, and a tile travels with its latest floors. If the plan
-// has an elevator, the tiles of queries that probe are claimed stripe by stripe.
+// The holder claims the oldest block's offers when it is about to run out of work, so a slow holder takes
+// little, and a tile travels with its latest floors. Tiles that are parked here need no claim. They wait for
+// the elevator, as do offers that need a stop, and those of one stripe are joined into large searches.
+//
+// A ticket is in one place at a time: among the offers, in the elevator's lines, claimed, or running.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <set>
-#include <tuple>
 
 #include "cluster/worker/duty.h"
 #include "cluster/worker/elevator.h"
+#include "cluster/worker/inbox.h"
 #include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
 
@@ -46,38 +48,17 @@ class Holder : public Duty {
   void Describe(Heartbeat& heartbeat) const override;
 
  private:
-  struct Ticket {
-    Ticket(Address owner, const Task& task, const TileKey& key)
-        : task(TaskId::Of(task)),
-          visit(key.visit()),
-          stripe(key.stripe()),
-          owner(std::move(owner)),
-          queries(key.queries()) {}
-
-    TaskId task;
-    uint64_t visit;
-    uint32_t stripe;
-    Address owner;
-    uint32_t queries;        // 0 if the key does not say.
-    bool is_shared = false;  // Other workers hold its stripe too.
-    bool rides = false;      // It waits for the elevator.
-    double offered_at = 0;
-    double room = 0;  // Its share of what its parcel takes of the queue.
-
-    bool operator<(const Ticket& other) const {
-      return std::tie(task, owner, visit) < std::tie(other.task, other.owner, other.visit);
-    }
-  };
-
-  struct Tile {
-    Ticket ticket;
+  // One tile, or several that are parked.
+  struct Search {
+    std::vector<Ticket> tickets;
     std::shared_ptr<const StripeLog> stripe;
     std::function<std::optional<TileInput>()> input;  // For any thread. Empty if the queries are damaged.
   };
 
   struct Outcome {
-    TileResult result;
-    Candidates candidates;  // For an owner on this worker. Others get them sealed in the result.
+    std::vector<TileResult> results;  // For each ticket.
+    // Likewise, for an owner on this worker. Others get them sealed in the results.
+    std::vector<Candidates> candidates;
     Counters fetched;
   };
 
@@ -89,18 +70,30 @@ class Holder : public Duty {
   double ShareOutRoom(std::span<Ticket> parcel) const;
   double RoomLeft() const;
   bool TakesTiles() const;
-  bool HasTilesOf(uint32_t stripe) const;
-  std::map<uint32_t, Elevator::Queue> Queues() const;
-  // For all tiles that wait for the elevator, at the latest pace.
-  double SecondsOfQueues() const;
+  // For each stripe that is ready: how long the tiles in the elevator's lines would take, at the latest pace.
+  std::map<uint32_t, double> SecondsOfLines() const;
+  void Queue(Ticket ticket);
+  // Unless it is running.
+  void Forget(const Ticket& ticket);
+  // Forgets the tickets that wait and pass, and tells the owners of the parked ones.
+  void TurnAway(const std::function<bool(const Ticket&)>& passes);
   void ClaimMore();
-  // Claims as many of the offers that pass as there is room for. Returns whether some room is left.
-  bool Claim(bool shared, const std::function<bool(const Ticket&)>& passes);
+  // These three take as much as there is room for. They return whether some room may be left.
+  bool ClaimOffers(bool shared);
+  bool Serve(const Elevator::Line& line);
+  bool Claim(std::vector<Ticket> parcel);
   void Rest(const Error& error);
-  void Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel);
+  void Decline(std::span<const Ticket> tickets) {
+    TellOwners(context_.peers, &PeerMessage::mutable_decline, tickets);
+  }
+  // Null unless the visit is open.
+  std::function<TileInput()> OwnInputOf(const Ticket& ticket) const;
+  void Run(const Ticket& ticket);
+  void ScoreParked(std::vector<Ticket> tickets);
   // One after another, so that a parcel needs the memory of one search.
-  Detached ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker);
-  Future<std::optional<Outcome>> Score(const Tile& tile);
+  Detached ScoreAll(std::vector<Search> searches, std::shared_ptr<const Unpacker> unpacker = nullptr);
+  Future<std::optional<Outcome>> Score(const Search& search);
+  void CountSeconds(const Search& search, Outcome& outcome, double seconds);
 
   JobContext& context_;
   StripesByNumber kept_;
@@ -110,7 +103,7 @@ class Holder : public Duty {
   std::map<uint32_t, Loader> loaders_;
   Elevator elevator_{context_,
                      loading_.relay,
-                     {std::bind_front(&Holder::HasTilesOf, this),
+                     {std::bind_front(&Holder::StripeAt, this),
                       [this](double seconds) {
                         if (running_.empty())
                           busy_seconds_ += std::min(seconds, context_.runtime.Now() - idle_since_);
@@ -118,6 +111,10 @@ class Holder : public Duty {
                         ClaimMore();
                       },
                       std::bind_front(&Holder::Rest, this)}};
+  Inbox inbox_{context_, [this](std::vector<Ticket> tickets) {
+                 for (Ticket& ticket : tickets) Queue(std::move(ticket));
+                 ClaimMore();
+               }};
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
@@ -129,6 +126,7 @@ class Holder : public Duty {
   double lap_start_ = 0;  // When the previous tile ended, or when work began again after a pause.
   double built_at_ = 0;   // Its latest stripe.
   double resting_until_ = 0;
+  double tidied_at_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;
   double ridden_seconds_ = 0;  // Of the latest tiles that waited for the elevator.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <map>
 #include <memory>
 
 #include "cluster/guarded_store.h"
@@ -31,6 +32,9 @@ struct JobContext {
   Calls calls;
   StoreGate store_gate;
   Turnstile busy_blocks{runtime, SIZE_MAX};  // Those that are being opened, routed or merged.
+  // For the parcels that go ahead, each of which has one piece on its way: to all holders, and to each.
+  Turnstile parcels_ahead{runtime, 8};
+  std::map<Address, Turnstile> parcels_ahead_to;
   bool store_is_busy = false;
   bool loses_blocks = false;
 

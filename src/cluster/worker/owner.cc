@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/choices.h"
 #include "cluster/worker/spread_order.h"
 #include "plan/steps.h"
 
@@ -30,31 +31,32 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   const std::shared_ptr<const Work> work = context_.work;
   const Step& step = StepAt(work->plan(), task_.step);
   const Task task = task_.ToProto();
-  const Findings findings = relay_.findings();
-  auto block = co_await Compute([=, &step, inputs = std::move(inputs)] {
+  if (!relay_.findings().router || !relay_.partition()) co_await AwaitFinalDeal();
+  auto block = co_await Compute([=, &step, findings = relay_.findings(), inputs = std::move(inputs)] {
     const Role role = RoleOf(*work, task, findings);
     return std::make_shared<const Block>(OpenBlock(work->plan(), step, role, findings, inputs, work->pool()));
   });
 
-  const std::shared_ptr<const Partition> partition = relay_.partition();
   std::vector<Candidates> best;
   MeetingsByStripe met;
   std::vector<std::string> waypoints;
   for (size_t first = 0; first < block->queries.size(); first += std::exchange(span_, nullptr)->size()) {
-    auto [span, round] = co_await Compute([=, &step] {
-      return Span(work->plan(), step, findings, partition, *block, first, work->pool())
-          .NextRound(work->pool());
-    });
-    span_ = std::make_shared<const Span>(std::move(span));
-    co_await trail_.emplace(context_, partition).Look(step, *span_);
-    for (round_ = std::move(round); !round_.visits.empty();) round_ = co_await Travel();
-    best.push_back(span_->best());
+    round_ = co_await BeginSpan(block, first);
+    while (!round_.visits.empty() || !delivery_.is_idle() || !unmerged_.empty() ||
+           delivery_.parking().awaits_floors())
+      round_ = co_await Travel();
+    best.push_back(co_await Compute([span = span_, met = trail_->meetings()] {
+      span->RequireAnswered(met);
+      return span->best();
+    }));
     for (const auto [stripe, sum] : trail_->meetings()) met[stripe] += sum;
     counters_.set_pairs(counters_.pairs() + trail_->skipped_pairs());
     if (!trail_->stored_url().empty()) waypoints.push_back(trail_->stored_url());
     trail_.reset();
   }
-  block = co_await Compute([=, &step, best = std::move(best)] {
+  co_await AwaitFinalDeal();
+  const Findings findings = relay_.findings();
+  block = co_await Compute([=, &step, partition = relay_.partition(), best = std::move(best)] {
     return std::make_shared<const Block>(
         Searched(work->plan(), step, findings, *partition, *block, best, met));
   });
@@ -77,29 +79,94 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   co_return yield;
 }
 
+Future<> Owner::AwaitFinalDeal() {
+  return scope_.Expect(
+      [this](const auto& go_on) { relay_.When(FindingForStripes(context_.plan()), scope_, go_on); });
+}
+
+Future<Round> Owner::Route(std::shared_ptr<const Block> block, size_t first) {
+  auto [span,
+        round] = co_await Compute([work = context_.work, step = task_.step, findings = relay_.findings(),
+                                   partition = relay_.partition(), block, first] {
+    return Span(work->plan(), StepAt(work->plan(), step), findings, partition, *block, first, work->pool())
+        .NextRound(work->pool());
+  });
+  // Any answers so far were for other visits.
+  span_ = std::make_shared<const Span>(std::move(span));
+  trail_.emplace(context_);
+  unmerged_.clear();
+  unmerged_rows_ = 0;
+  co_return std::move(round);
+}
+
+Future<Round> Owner::BeginSpan(std::shared_ptr<const Block> block, size_t first) {
+  Parking& parking = delivery_.parking();
+  const bool is_early = !relay_.Has(FindingForStripes(context_.plan()));
+  const std::shared_ptr<const Partition> early = relay_.partition();
+  Round round = co_await Route(block, first);
+  if (is_early) {
+    NoteShortcut("early blocks");
+    parking.Park(round.visits);
+    co_await AwaitFinalDeal();
+    span_ = std::make_shared<const Span>(span_->Under(relay_.partition()));
+  }
+  if (is_early && !RouteAlike(context_.plan(), *early, *relay_.partition())) {
+    NoteShortcut("rerouted blocks");
+    round = co_await Route(block, first);
+    std::set<uint64_t> names;
+    for (const Visit& visit : round.visits) names.insert(visit.name);
+    parking.Recall([&](const Visit& visit) { return !names.contains(visit.name); });
+    parking.TakeReturned();
+    names = delivery_.OpenNames();
+    std::erase_if(round.visits, [&](const Visit& visit) { return names.contains(visit.name); });
+  }
+  // With an elevator, all visits of a round open at once, and leaving some out later would save less.
+  const bool expects_waypoint = context_.loses_blocks || (context_.layout().has_elevator() && !is_early);
+  co_await trail_->Look(StepAt(context_.plan(), task_.step), *span_, relay_.partition(), expects_waypoint);
+  co_return round;
+}
+
+void Owner::CatchUp() {
+  std::vector<Visit>& visits = round_.visits;
+  Parking& parking = delivery_.parking();
+  std::ranges::move(parking.TakeReturned(), std::back_inserter(visits));
+  if (auto saved = trail_->CatchUp()) {
+    const auto skips = std::bind_front(&Trail::Skips, &*trail_);
+    std::erase_if(visits, skips);
+    std::erase_if(away_, skips);
+    parking.Recall(skips);
+    unmerged_rows_ += saved->candidates.size();
+    unmerged_.push_back(*std::move(saved));
+  }
+}
+
 Future<Round> Owner::Travel() {
   std::vector<Visit>& visits = round_.visits;
-  trail_->Begin(round_);
+  Parking& parking = delivery_.parking();
+  std::erase_if(visits, std::bind_front(&Trail::Skips, &*trail_));
+  CatchUp();
+  parking.Park(visits);
   ArrangeVisits();
 
   for (opened_ = merged_ = 0;;) {
-    if (auto saved = trail_->CatchUp(round_)) {
-      unmerged_rows_ += saved->candidates.size();
-      unmerged_.push_back(*std::move(saved));
+    CatchUp();
+    if (parking.awaits_floors()) {
+      const auto away = std::ranges::stable_partition(
+          visits, [](const Visit& visit) { return visit.place != Visit::kAway; });
+      std::ranges::move(away, std::back_inserter(away_));
+      visits.erase(away.begin(), away.end());
     }
     OpenVisits();
-    const bool ends_round = visits.empty() && delivery_.open() == 0;
+    const bool has_floors = parking.awaits_floors() && !delivery_.AwaitsHome() &&
+                            std::ranges::count(visits, Visit::kHome, &Visit::place) == 0;
+    const bool ends_round = visits.empty() && away_.empty() && delivery_.is_idle();
     const bool saves = !round_.rests_on_floors && !unmerged_.empty() && trail_->IsDue(*span_);
-    if (!ends_round && !saves && !ShouldMerge()) {
+    if (!ends_round && !has_floors && !saves && !ShouldMerge()) {
       co_await scope_.Expect([this](const auto& wake) { on_result_ = wake; });
       continue;
     }
-    if (saves) {
-      // Every other visit of the round has its answer among those that are merged next, or were before.
-      std::set<uint32_t> awaited = delivery_.OpenStripes();
-      for (const Visit& visit : visits) awaited.insert(visit.stripe);
-      trail_->NoteAllBut(awaited);
-    }
+    // Every other visit that was counted has its answer among those that are merged next, or were before.
+    if (saves) trail_->NoteAllBut(delivery_.OpenNames());
     unmerged_rows_ = 0;
     const auto results = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}));
     auto [span, next] = co_await Compute([work = context_.work, span = span_, ends_round, results] {
@@ -108,6 +175,11 @@ Future<Round> Owner::Travel() {
     });
     span_ = std::make_shared<const Span>(std::move(span));
     if (saves && !(ends_round && next.visits.empty())) trail_->Save(span_);
+    if (has_floors) {
+      parking.GiveFloors();
+      std::ranges::move(std::exchange(away_, {}), std::back_inserter(visits));
+      ArrangeVisits();
+    }
     if (ends_round) co_return std::move(next);
     merged_ += results->size();
   }
@@ -161,14 +233,13 @@ void Owner::OpenVisits() {
   };
   while (!round_.visits.empty() && delivery_.HasRoom() && floors_allow_more()) {
     if (must_wait(round_.visits.back())) std::ranges::stable_partition(round_.visits, must_wait);
-    opened_ += delivery_.OpenLast(round_.visits, span_);
+    opened_ += delivery_.OpenLast(round_.visits);
   }
 }
 
 bool Owner::ShouldMerge() const {
   const bool has_grown = static_cast<double>(unmerged_.size()) >= kMergeGrowth * static_cast<double>(merged_);
-  const bool floors_are_stale =
-      round_.widens && !round_.visits.empty() && (delivery_.open() == 0 || has_grown);
+  const bool floors_are_stale = round_.widens && !round_.visits.empty() && (delivery_.is_idle() || has_grown);
   // A tile that is yet to be sent gets higher floors, and so has far fewer rows to score and return.
   const double worthwhile =
       !round_.visits.empty() || delivery_.HasUnsent() ? kWorthwhileRows : kMostUnmergedRows;
@@ -177,9 +248,9 @@ bool Owner::ShouldMerge() const {
 }
 
 std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
-  auto party = delivery_.PartyOf(visit);
-  if (!party) return nullptr;
-  return [span = span_, party = std::move(party)] { return span->TileFor(*party); };
+  const Visit* open = delivery_.Find(visit);
+  if (open == nullptr) return nullptr;
+  return [span = span_, party = open->party] { return span->TileFor(*party); };
 }
 
 void Owner::OnResult(const Address& holder, ParcelResult result) {
@@ -201,11 +272,14 @@ void Owner::OnResult(const Address& holder, ParcelResult result) {
 void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
                          std::vector<Candidates> candidates) {
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
-    VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
-    if (!visit.party) continue;
-    visit.stripe = delivery_.StripeOf(tile.visit());
-    visit.fingerprint = tile.stripe_fingerprint();
-    trail_->Count(*visit.stripe, tile, span_->SumOfSettled(*visit.party, tile.doubted()));
+    Candidates& rows = *found++;
+    const Visit* open = delivery_.Find(tile.visit());
+    if (open == nullptr) continue;
+    VisitResult visit{open->party, std::move(rows), open->stripe, tile.stripe_fingerprint()};
+    trail_->Count(*open, tile,
+                  visit.party->probes.size() > 0
+                      ? tile.probes()
+                      : span_->SumOfSettled(*visit.party, tile.doubted()) * visit.fingerprint);
     delivery_.Close(holder, tile, visit.candidates);
     counters_.set_tiles(counters_.tiles() + 1);
     counters_.set_pairs(counters_.pairs() + tile.pairs());
@@ -214,7 +288,7 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
     unmerged_rows_ += visit.candidates.size();
     if (tile.doubted().empty()) unmerged_.push_back(std::move(visit));
   }
-  delivery_.FollowUp(span_);
+  delivery_.FollowUp();
   OpenVisits();
   on_result_();
 }

@@ -1,5 +1,8 @@
 // Takes one block of queries along its itinerary, span by span, merges what comes back, and writes it.
 //
+// A block whose queries probe begins under the early deal, and parks its first round. Nothing is merged
+// before the final deal is known, and if that sends probes elsewhere, the round is made again.
+//
 // A round is over only when each of its visits has been answered; a second answer to one is ignored.
 // Everything that grows with the block happens off the loop.
 #pragma once
@@ -23,13 +26,17 @@ class Owner {
   Future<Yield> Run(std::vector<Batch> inputs);
   const std::vector<float>& tile_seconds() const { return tile_seconds_; }
 
-  void OnClaim(const Address& holder, const TileKeys& tiles) { delivery_.OnClaim(holder, tiles, span_); }
+  void OnClaim(const Address& holder, const TileKeys& tiles) { delivery_.OnClaim(holder, tiles); }
   void OnDecline(const Address& holder, const TileKeys& tiles) { delivery_.OnDecline(holder, tiles); }
   void OnResult(const Address& holder, ParcelResult result);
   // Within one worker, rows and candidates are shared, not sealed. Null unless the visit is open.
   std::function<TileInput()> InputOf(uint64_t visit) const;
   void OnCandidates(const Address& holder, const ParcelResult& result, std::vector<Candidates> candidates);
   void Tick() { delivery_.Tick(); }
+  // Tells the holders that its parked tiles are no longer wanted.
+  void Abandon() {
+    delivery_.parking().Recall([](const Visit& /*visit*/) { return true; });
+  }
 
  private:
   template <typename Work>
@@ -42,6 +49,13 @@ class Owner {
       });
     });
   }
+  Future<> AwaitFinalDeal();
+  // Makes `span_` of the block's queries from `first` on, and returns its first round.
+  Future<Round> Route(std::shared_ptr<const Block> block, size_t first);
+  // The same, but it returns only under the final deal, and without the visits that it has parked meanwhile.
+  Future<Round> BeginSpan(std::shared_ptr<const Block> block, size_t first);
+  // Takes in a waypoint that has come, and the visits that holders have returned.
+  void CatchUp();
   // Gets all of `round_` answered, and returns the next.
   Future<Round> Travel();
   // In this round of an exact join, only the order of the visits decides how soon the floors rise.
@@ -65,7 +79,8 @@ class Owner {
   std::shared_ptr<const Span> span_;
   std::optional<Trail> trail_;  // Of the span.
   Round round_;                 // Holds the visits that are not open yet, with the next one last.
-  Delivery delivery_{context_, task_};
+  std::vector<Visit> away_;     // Likewise, until their floors are known.
+  Delivery delivery_{context_, task_, span_, [this] { on_result_(); }};
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;
   size_t opened_ = 0;  // In this round.

@@ -8,13 +8,18 @@ namespace {
 // What may be written for each core-second of scoring.
 constexpr double kBytesPerSecond = 128 << 10;
 constexpr double kBytesPerSecondAtRisk = 16 << 20;
+// A worker whose blocks stay open so long has much to lose.
+constexpr double kLongSeconds = 30;
+constexpr double kBytesPerSecondOnceLong = 2 << 20;
 
 }  // namespace
 
-Future<> Trail::Look(const Step& step, const Span& span) {
+Future<> Trail::Look(const Step& step, const Span& span, std::shared_ptr<const Partition> partition,
+                     bool is_likely) {
+  partition_ = std::move(partition);
+  saved_at_ = context_.runtime.Now();
   return scope_.Expect([&](const auto& go_on) {
-    // With an elevator, all visits of a round open at once, and could then no longer be left out.
-    if (context_.loses_blocks || context_.layout().has_elevator()) return Read(step, span.queries(), go_on);
+    if (is_likely) return Read(step, span.queries(), go_on);
     // The timer must not hold on to the queries.
     scope_.After(kLateTaskSeconds, [this, &step, queries = std::weak_ptr(span.queries().batch)] {
       if (const Batch rows = queries.lock()) Read(step, {rows}, [] {});
@@ -36,57 +41,49 @@ void Trail::Read(const Step& step, const Rows& queries, const std::function<void
       [done](const Error& /*error*/) { done(std::nullopt); });
 }
 
-void Trail::Begin(Round& round) {
-  NoteAllBut({});
-  DropAnswered(round);
-  for (const Visit& visit : round.visits) under_way_.emplace(visit.stripe, visit.name);
-}
-
-std::optional<VisitResult> Trail::CatchUp(Round& round) {
+std::optional<VisitResult> Trail::CatchUp() {
   std::optional<Waypoint> found = std::exchange(found_, {});
   if (!found) return std::nullopt;
   answered_.merge(found->visits);
-  DropAnswered(round);
   return VisitResult{std::make_shared<const Party>(Party{.all_but = true}), std::move(found->best)};
 }
 
-void Trail::DropAnswered(Round& round) {
-  std::erase_if(round.visits, [&](const Visit& visit) {
-    const auto known = answered_.find(visit.name);
-    if (known == answered_.end()) return false;
-    skipped_pairs_ += known->second.pairs;
-    meetings_[visit.stripe] += known->second.meetings;
-    return true;
-  });
+bool Trail::Skips(const Visit& visit) {
+  const auto known = answered_.find(visit.name);
+  if (known == answered_.end()) return false;
+  skipped_pairs_ += known->second.pairs;
+  meetings_[visit.stripe] += known->second.meetings;
+  return true;
 }
 
-void Trail::Count(uint32_t stripe, const TileResult& tile, uint64_t settled) {
-  const uint64_t meetings = settled * tile.stripe_fingerprint();
-  meetings_[stripe] += meetings;
-  sums_at_[stripe].meetings += meetings;
-  sums_at_[stripe].pairs += tile.pairs();
+void Trail::Count(const Visit& visit, const TileResult& tile, uint64_t meetings) {
+  meetings_[visit.stripe] += meetings;
+  counted_[visit.name].meetings += meetings;
+  counted_[visit.name].pairs += tile.pairs();
   unsaved_seconds_ += tile.seconds();
 }
 
 bool Trail::IsDue(const Span& span) const {
   if (!is_idle_ || !context_.store_gate.is_open()) return false;
   const double bytes = span.found().size() > 0 ? static_cast<double>(BytesOf(span.found().rows)) : 0;
+  const bool is_long = context_.runtime.Now() - saved_at_ >= kLongSeconds;
   const auto [least, rate] = context_.loses_blocks ? std::pair(kTickSeconds, kBytesPerSecondAtRisk)
+                             : is_long             ? std::pair(kQuietSeconds, kBytesPerSecondOnceLong)
                                                    : std::pair(kLateTaskSeconds, kBytesPerSecond);
   return unsaved_seconds_ >= least && context_.Cost(unsaved_seconds_) * rate >= bytes;
 }
 
-void Trail::NoteAllBut(const std::set<uint32_t>& stripes) {
-  std::erase_if(under_way_, [&](const auto& visit) {
-    const auto [stripe, name] = visit;
-    if (!stripes.contains(stripe)) answered_.try_emplace(name, std::exchange(sums_at_[stripe], {}));
-    return !stripes.contains(stripe);
+void Trail::NoteAllBut(const std::set<uint64_t>& open) {
+  std::erase_if(counted_, [&](const auto& visit) {
+    if (!open.contains(visit.first)) answered_.insert(visit);
+    return !open.contains(visit.first);
   });
 }
 
 void Trail::Save(std::shared_ptr<const Span> span) {
   is_idle_ = false;
   unsaved_seconds_ = 0;
+  saved_at_ = context_.runtime.Now();
   is_stored_ = true;
   const auto write = [work = context_.work, url = url_, answered = answered_, span = std::move(span)] {
     SaveWaypoint(*work, url, {answered, span->found()});

@@ -17,24 +17,23 @@ namespace nearjoin {
 
 class Trail {
  public:
-  Trail(JobContext& context, std::shared_ptr<const Partition> partition)
-      : context_(context), partition_(std::move(partition)) {}
+  explicit Trail(JobContext& context) : context_(context) {}
 
-  // For a waypoint. It waits for the answer only while one is likely.
-  Future<> Look(const Step& step, const Span& span);
-  // Takes the visits that were answered before out of a new round.
-  void Begin(Round& round);
-  // If an earlier try's waypoint has just come, it does the same, and returns the answers.
-  std::optional<VisitResult> CatchUp(Round& round);
-  // `settled` is the tile's Span::SumOfSettled.
-  void Count(uint32_t stripe, const TileResult& tile, uint64_t settled);
+  // For a waypoint, under the final partition. It waits for the answer only if one `is_likely`.
+  Future<> Look(const Step& step, const Span& span, std::shared_ptr<const Partition> partition,
+                bool is_likely);
+  // The answers of an earlier try, if its waypoint has just come.
+  std::optional<VisitResult> CatchUp();
+  // Whether those have the visit's. It then counts as answered, and the caller must leave it out.
+  bool Skips(const Visit& visit);
+  void Count(const Visit& visit, const TileResult& tile, uint64_t meetings);
   // Those of the tiles, and of the visits that were taken out.
   const MeetingsByStripe& meetings() const { return meetings_; }
   uint64_t skipped_pairs() const { return skipped_pairs_; }
 
   bool IsDue(const Span& span) const;
-  // Notes that the round's visits to all other stripes are answered.
-  void NoteAllBut(const std::set<uint32_t>& stripes);
+  // Notes that the visits that were counted are answered in full, but for those with these names.
+  void NoteAllBut(const std::set<uint64_t>& open);
   // `span` has merged the answers of all visits that were noted.
   void Save(std::shared_ptr<const Span> span);
   // Empty unless the store may have a waypoint.
@@ -42,7 +41,6 @@ class Trail {
 
  private:
   void Read(const Step& step, const Rows& queries, const std::function<void()>& on_read);
-  void DropAnswered(Round& round);
 
   JobContext& context_;
   std::shared_ptr<const Partition> partition_;
@@ -51,9 +49,9 @@ class Trail {
   double unsaved_seconds_ = 0;  // Of holders.
   bool is_stored_ = false;
   std::optional<Waypoint> found_;
-  std::map<uint64_t, VisitSums> answered_;       // As in Waypoint.
-  std::multimap<uint32_t, uint64_t> under_way_;  // The names of the round's visits, by stripe.
-  std::map<uint32_t, VisitSums> sums_at_;        // Likewise.
+  double saved_at_ = 0;                     // Or looked for.
+  std::map<uint64_t, VisitSums> answered_;  // As in Waypoint.
+  std::map<uint64_t, VisitSums> counted_;   // Likewise, but not yet noted.
   MeetingsByStripe meetings_;
   uint64_t skipped_pairs_ = 0;
   Scope scope_{context_.runtime};

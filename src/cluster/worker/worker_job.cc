@@ -172,10 +172,12 @@ void WorkerJob::Apply() {
   context_.loses_blocks = orders_.loses_blocks();
   context_.troubles.set_only_serves(orders_.only_serves());
   context_.store_gate.SetPermits(orders_.store_permits());
-  std::erase_if(assignments_, [&](const auto& assigned) {
-    return std::ranges::none_of(orders_.tasks(),
-                                [&](const Task& task) { return TaskId::Of(task) == assigned.first; });
-  });
+  for (auto next = assignments_.begin(); next != assignments_.end();) {
+    const auto assigned = next++;
+    if (std::ranges::count(orders_.tasks(), assigned->first, TaskId::Of) > 0) continue;
+    if (Owner* owner = assigned->second.owner()) owner->Abandon();
+    assignments_.erase(assigned);
+  }
   for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));
   declined_.clear();
   for (const Task& task : orders_.tasks()) {

@@ -5,9 +5,10 @@
 namespace nearjoin {
 namespace {
 
+using testing::ElementsAre;
 using testing::ElementsAreArray;
 
-// Each of three stripes has all eight rows. Two queries are worth a load.
+// Each of three stripes has all eight rows. Two queries are worth a load. The last stripe is shared.
 class ElevatorTest : public Trio {
  protected:
   ElevatorTest() {
@@ -17,24 +18,51 @@ class ElevatorTest : public Trio {
     plan.mutable_layout()->set_coded_rows(1000);
     context.work = std::make_shared<Work>(plan, Resources{store, runtime.pool(), runtime.scratch(), nullptr});
     elevator.emplace(context, relay.emplace(context, Findings()),
-                     Elevator::Hooks{[this](uint32_t stripe) { return with_tiles.contains(stripe); },
-                                     [this](double /*seconds*/) { ++loads; },
+                     Elevator::Hooks{[this](uint32_t stripe) { return stripes.at(stripe); },
+                                     [this](double /*seconds*/) { ++stops; },
                                      [this](const Error& /*error*/) { ++errors; }});
     rows = context.work->ReadChunk({}, {}).first;
     for (uint32_t stripe = 0; stripe < 3; ++stripe)
       stripes.push_back(
           context.work->BuildStripe(nullptr, {}, stripe, {context.work->HoldOnScratch(AsSlices(rows), {})})
               .stripe);
+    Routes routes;
+    RouteChange& change = *routes.add_changes();
+    change.add_joined("holder");
+    change.add_joined("other");
+    change.add_holders()->set_stripe(2);
+    change.mutable_holders(0)->add_workers(0);
+    change.mutable_holders(0)->add_workers(1);
+    context.peers.route_log().Receive("leader", routes);
   }
 
-  void Offer(uint32_t stripe, uint64_t queries, double since, bool is_shared = false) {
-    queues[stripe] = {stripes[stripe], queries, since, is_shared};
+  void Offer(uint32_t stripe, uint32_t queries, TileKey::Standing standing = TileKey::VISITOR) {
+    TileKey key;
+    key.set_stripe(stripe);
+    key.set_visit(++offered);
+    key.set_queries(queries);
+    key.set_standing(standing);
+    Ticket ticket("owner", {}, key);
+    ticket.offered_at = runtime.Now();
+    runtime.Advance(0.01);
+    elevator->Add(ticket);
   }
 
-  std::optional<uint32_t> SteerAfterLoading() {
-    elevator->Steer(queues);
+  // Of the tile that is served next, after any stop. Tiles are numbered from 1.
+  std::optional<uint64_t> Serve(std::optional<double> idle_seconds = 0) {
+    elevator->Steer(idle_seconds);
     runtime.Settle();
-    return elevator->Steer(queues);
+    const Elevator::Line* line = elevator->Steer(idle_seconds);
+    if (line == nullptr) return std::nullopt;
+    const Ticket first = *line->tickets.begin();
+    elevator->Remove(first);
+    return first.visit;
+  }
+
+  std::vector<uint64_t> ServeAll() {
+    std::vector<uint64_t> served;
+    while (const auto next = Serve()) served.push_back(*next);
+    return served;
   }
 
   Candidates Search(uint32_t stripe) const {
@@ -55,69 +83,80 @@ class ElevatorTest : public Trio {
   ScriptedRuntime runtime{"holder", store};
   JobContext context{runtime, "run", [] {}};
   std::optional<FindingsRelay> relay;
-  std::set<uint32_t> with_tiles;
-  int loads = 0;
+  uint64_t offered = 0;
+  int stops = 0;
   int errors = 0;
   std::optional<Elevator> elevator;
   Batch rows;
   std::vector<std::shared_ptr<const StripeLog>> stripes;
-  std::map<uint32_t, Elevator::Queue> queues;
 };
 
-TEST_F(ElevatorTest, AFewQueriesFetchTheirValuesAndManyHaveThemLoaded) {
-  Offer(0, 1, 0);
-  EXPECT_EQ(elevator->Steer(queues), std::nullopt) << "It has no codes yet.";
-  EXPECT_EQ(SteerAfterLoading(), 0);
-  queues.clear();
-  Offer(1, 1, 0);
-  EXPECT_EQ(SteerAfterLoading(), 1);
-  queues.clear();
+TEST_F(ElevatorTest, OnACodedStripeAFewQueriesFetchTheirValuesAndManyHaveThemLoaded) {
+  Offer(0, 1);
+  Offer(1, 1);
+  EXPECT_THAT(ServeAll(), ElementsAre(1, 2));
+  EXPECT_EQ(stops, 2);
 
-  Offer(0, 1, 0);
-  EXPECT_EQ(elevator->Steer(queues), 0);
+  Offer(0, 1);
+  EXPECT_EQ(Serve(), 3);
   EXPECT_TRUE(ReadsTheDisk(0));
   const Candidates fetched = Search(0);
 
-  Offer(0, 2, 0);
-  EXPECT_EQ(elevator->Steer(queues), std::nullopt);
-  EXPECT_TRUE(elevator->is_loading());
-  EXPECT_EQ(SteerAfterLoading(), 0);
+  Offer(0, 2);
+  EXPECT_EQ(Serve(), 4);
   EXPECT_FALSE(ReadsTheDisk(0));
   EXPECT_EQ(fetched.size(), 8);
   EXPECT_TRUE(Search(0).rows->Equals(*fetched.rows));
   EXPECT_THAT(Search(0).offsets, ElementsAreArray(fetched.offsets));
 }
 
-TEST_F(ElevatorTest, ItStaysWhileTilesWaitAndThenTakesTheLongestWaitWithRoomForOneStripe) {
-  Offer(0, 2, 5);
-  EXPECT_EQ(SteerAfterLoading(), 0);
-  Offer(1, 2, 3);
-  Offer(2, 2, 1);
-  EXPECT_EQ(SteerAfterLoading(), 0);
-
-  queues.erase(0);
-  with_tiles = {0};
-  EXPECT_EQ(SteerAfterLoading(), std::nullopt);
-  with_tiles.clear();
-  EXPECT_EQ(SteerAfterLoading(), 2);
-  EXPECT_EQ(loads, 2);
-  EXPECT_TRUE(ReadsTheDisk(0));
-  EXPECT_FALSE(ReadsTheDisk(2));
+TEST_F(ElevatorTest, ItStaysWhileTilesWaitAndLeavesOnlyOnceTheyHaveEnded) {
+  Offer(0, 2);
+  Offer(1, 2);
+  EXPECT_EQ(Serve(), 1);
+  Offer(0, 2);
+  EXPECT_EQ(Serve(/*idle_seconds=*/std::nullopt), 3);
+  EXPECT_EQ(Serve(/*idle_seconds=*/std::nullopt), std::nullopt);
+  EXPECT_EQ(Serve(), 2);
+  EXPECT_EQ(stops, 2);
 }
 
-TEST_F(ElevatorTest, AStripeThatNoOtherWorkerHoldsGoesFirst) {
-  Offer(0, 2, 0, /*is_shared=*/true);
-  EXPECT_EQ(SteerAfterLoading(), 0);
-  Offer(1, 2, 9);
-  EXPECT_EQ(SteerAfterLoading(), 1);
+TEST_F(ElevatorTest, HomesComeFirstThenLoneStripesThenSharedOnesThenThoseOfOtherCopies) {
+  Offer(2, 2, TileKey::SPARE);
+  Offer(2, 2);
+  Offer(0, 2);
+  Offer(0, 2, TileKey::HOME);
+  Offer(2, 2, TileKey::HOME);
+  EXPECT_THAT(ServeAll(), ElementsAre(4, 5, 3, 2, 1));
 }
 
-TEST_F(ElevatorTest, ALoadThatFailsIsReportedAndTriedAgain) {
-  Offer(0, 2, 0);
-  elevator->Steer(queues);
+TEST_F(ElevatorTest, ALaterBlocksHomeWaitsForTheEndOfTheStop) {
+  Offer(0, 2, TileKey::HOME);
+  Offer(1, 2);
+  Offer(1, 2);
+  EXPECT_EQ(Serve(), 1);
+  EXPECT_EQ(Serve(), 2);
+  Offer(0, 2, TileKey::HOME);
+  EXPECT_THAT(ServeAll(), ElementsAre(3, 4));
+}
+
+TEST_F(ElevatorTest, ItOpensAStripeForTilesWithoutFloorsButServesThemOnlyAfterAnIdleWhile) {
+  Offer(0, 2, TileKey::FLOORLESS);
+  Offer(0, 2, TileKey::FLOORLESS);
+  runtime.Advance(10);
+  EXPECT_EQ(Serve(/*idle_seconds=*/0.5), std::nullopt);
+  EXPECT_EQ(stops, 1);
+  EXPECT_EQ(Serve(/*idle_seconds=*/10), 1);
+  EXPECT_EQ(Serve(), 2);
+}
+
+TEST_F(ElevatorTest, AStopThatFailsIsReportedAndTriedAgain) {
+  Offer(0, 2);
+  runtime.Settle();
+  elevator->Steer(0);
   runtime.FailNextWork(Error(ErrorKind::kUnavailable, "no files left"));
   EXPECT_EQ(errors, 1);
-  EXPECT_EQ(SteerAfterLoading(), 0);
+  EXPECT_EQ(Serve(), 1);
   EXPECT_FALSE(ReadsTheDisk(0));
 }
 

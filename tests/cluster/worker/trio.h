@@ -29,7 +29,8 @@ class Trio : public testing::Test {
     Message message;
   };
 
-  explicit Trio(uint32_t block_rows = 4, uint32_t stripes = 1) : plan(AdmitJob(store, block_rows, stripes)) {
+  explicit Trio(uint32_t block_rows = 4, uint32_t stripes = 1, JobSpec options = {})
+      : plan(AdmitJob(store, block_rows, stripes, std::move(options))) {
     spdlog::set_level(spdlog::level::off);
     for (const char* name : {"owner", "a", "b"}) Start(name);
     if (stripes == 1) Make({*FindStep(plan, Step::READ_QUERIES), 0});
@@ -125,6 +126,8 @@ class Trio : public testing::Test {
     return letter;
   }
 
+  Scratch& ScratchOf(const Address& worker) { return actors_.at(worker).runtime.scratch(); }
+
   void Wait(double seconds) {
     for (int tick = 0; tick < seconds / kTickSeconds; ++tick) {
       for (Actor& actor : actors_ | std::views::values) actor.runtime.Advance(kTickSeconds);
@@ -165,12 +168,11 @@ class Trio : public testing::Test {
   };
 
   // Eight queries, each of which has one neighbour. An early deal needs more, in chunks that are alike.
-  static Plan AdmitJob(Store& store, uint32_t block_rows, uint32_t stripes) {
+  static Plan AdmitJob(Store& store, uint32_t block_rows, uint32_t stripes, JobSpec spec) {
     sim::Table table{.url = "/in/rows", .files = {{}}};
     for (int64_t id = 0; id < (stripes == 1 ? 8 : 4096); ++id)
       table.files[0].push_back({id, {1, static_cast<double>(id % 8)}});
     table.Write(store);
-    JobSpec spec;
     spec.mutable_queries()->set_url(table.url);
     spec.mutable_base()->set_url(table.url);
     spec.set_out("/out");

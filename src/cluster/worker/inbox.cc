@@ -1,0 +1,207 @@
+#include "cluster/worker/inbox.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <utility>
+
+#include "base/choices.h"
+#include "base/count_up.h"
+#include "join/parcel.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint64_t kSegmentBytes = 16 * kMiB;
+constexpr uint64_t kMemoryPerSegment = 128;
+constexpr uint64_t kSegmentsBehind = 3;
+// On scratch, the probes and floors of the parked tiles may take so much of the worker's memory.
+constexpr uint64_t kMemoryPerOtherByte = 16;
+constexpr double kAbandonedSeconds = 60;  // For a parcel's next piece.
+
+}  // namespace
+
+Batch Inbox::Piece::Read(std::vector<uint32_t> picks) const {
+  if (rows) return Pick(rows, std::move(picks));
+  NoteShortcut("inbox on scratch");
+  for (uint32_t& pick : picks) pick += first_in_segment;
+  return segment->Read(picks);
+}
+
+std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t parcel) const {
+  const auto found = parcels_.find(parcel);
+  return found == parcels_.end() ? nullptr : found->second.lock();
+}
+
+uint64_t Inbox::SegmentBytes() const {
+  return SizeOf("segment", 1024, std::min(kSegmentBytes, context_.plan().worker_bytes() / kMemoryPerSegment));
+}
+
+bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
+  const Layout& layout = context_.layout();
+  uint64_t coming = query_bytes;
+  for (const auto& weak : parcels_ | std::views::values) {
+    const std::shared_ptr<Held> parcel = weak.lock();
+    if (!parcel) continue;
+    query_bytes += parcel->query_bytes;
+    other_bytes += parcel->other_bytes;
+    coming += parcel->is_whole() ? 0 : parcel->query_bytes;
+  }
+  const uint64_t room = SizeOf("inbox", 4096, layout.inbox_bytes());
+  if (!layout.inbox_on_scratch()) return query_bytes + other_bytes <= room;
+  // A segment stays as long as any of its tiles.
+  coming += Unwritten().second + busy_bytes_;
+  uint64_t written = 0;
+  for (const auto& weak : segments_) {
+    if (const auto segment = weak.lock()) written += segment->bytes();
+  }
+  const Scratch& scratch = context_.runtime.scratch();
+  return written + coming <= room && scratch.held_bytes() + coming <= scratch.most_bytes() &&
+         other_bytes <= context_.plan().worker_bytes() / kMemoryPerOtherByte;
+}
+
+std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const ParcelPiece& first,
+                                          bool takes_parcels) {
+  const auto& [keys, packed] = std::tie(first.contents().tiles(), first.contents().packed());
+  auto parcel = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors()),
+                                            .query_bytes = first.bytes(),
+                                            .other_bytes = packed.SpaceUsedLong()});
+  for (const TileKey& key : keys.keys())
+    parcel->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
+  if (!takes_parcels || has_failed_ || !HasRoomFor(parcel->query_bytes, parcel->other_bytes)) {
+    TellOwners(context_.peers, &PeerMessage::mutable_decline, parcel->tickets);
+    return nullptr;
+  }
+  for (int place = 0; const Ticket& ticket : parcel->tickets)
+    tiles_[ticket] = {parcel, std::make_shared<const PackedParty>(packed.parties(place++))};
+  parcels_[first.parcel()] = parcel;
+  return parcel;
+}
+
+void Inbox::OnPiece(const Caller& caller, const ParcelPiece& piece, bool takes_parcels) {
+  std::shared_ptr<Held> parcel = Find(piece.parcel());
+  if (!parcel && piece.has_contents()) parcel = Admit(caller->first, piece, takes_parcels);
+  if (parcel) parcel->heard_at = context_.runtime.Now();
+  const uint64_t behind = busy_bytes_ > 0 ? busy_bytes_ + Unwritten().second : 0;
+  if (!parcel || piece.first() > parcel->arrived ||
+      (context_.layout().inbox_on_scratch() && (has_failed_ || behind > kSegmentsBehind * SegmentBytes())))
+    return context_.calls.Confirm(caller, false);
+
+  const auto sealed = std::make_shared<std::string>(piece.queries());
+  busy_bytes_ += sealed->size();
+  const auto finish = [this, caller, number = piece.parcel(), first = piece.first(),
+                       bytes = sealed->size()](const Batch& rows) {
+    busy_bytes_ -= bytes;
+    context_.peers.NoteRows(caller->first, rows != nullptr);
+    context_.calls.Confirm(caller, rows != nullptr);
+    if (const auto parcel = Find(number); rows && parcel && parcel->arrived == first) Append(*parcel, rows);
+  };
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [sealed, identity = context_.work->identity() + Hash(piece.first(), piece.parcel())] {
+        return UnsealBatch(std::move(*sealed), identity);
+      },
+      finish, [finish](const Error& /*damage*/) { finish(nullptr); });
+}
+
+void Inbox::Append(Held& parcel, const Batch& rows) {
+  parcel.pieces.push_back(std::make_shared<Piece>(rows->num_rows(), rows, BytesOf(rows)));
+  parcel.arrived += rows->num_rows();
+  if (context_.layout().inbox_on_scratch()) unwritten_.push_back(parcel.pieces.back());
+  Flush();
+  if (parcel.is_whole()) Announce(parcel.tickets);
+}
+
+void Inbox::Announce(std::vector<Ticket> tickets) {
+  std::erase_if(tickets, [&](const Ticket& ticket) { return !tiles_.contains(ticket); });
+  on_parked_(std::move(tickets));
+}
+
+std::pair<std::vector<std::shared_ptr<Inbox::Piece>>, uint64_t> Inbox::Unwritten() const {
+  std::vector<std::shared_ptr<Piece>> pieces;
+  uint64_t bytes = 0;
+  for (const auto& weak : unwritten_) {
+    if (auto piece = weak.lock()) bytes += pieces.emplace_back(std::move(piece))->bytes;
+  }
+  return {std::move(pieces), bytes};
+}
+
+void Inbox::Flush() {
+  const auto [pieces, bytes] = Unwritten();
+  if (is_writing_ || has_failed_ || pieces.empty() || bytes < SegmentBytes()) return;
+  is_writing_ = true;
+  busy_bytes_ += bytes;
+  unwritten_.clear();
+  std::vector<RowSlice> slices;
+  uint32_t rows = 0;
+  for (const auto& piece : pieces) {
+    slices.push_back({piece->rows, 0, piece->size});
+    rows += piece->size;
+  }
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [work = context_.work, slices, rows] {
+        return std::make_shared<const ScratchRows>(work->resources().scratch, slices, CountUpTo(rows));
+      },
+      [this, pieces, bytes](const std::shared_ptr<const ScratchRows>& segment) {
+        for (uint32_t first = 0; const auto& piece : pieces)
+          *piece = {.size = piece->size,
+                    .segment = segment,
+                    .first_in_segment = std::exchange(first, first + piece->size)};
+        segments_.push_back(segment);
+        is_writing_ = false;
+        busy_bytes_ -= bytes;
+        Flush();
+      },
+      std::bind_front(&Inbox::NoteFailure, this));
+}
+
+void Inbox::OnFloors(ParcelFloors floors) {
+  const std::shared_ptr<Held> parcel = Find(floors.parcel());
+  if (!parcel || !parcel->is_whole()) return;
+  *floors.mutable_floors()->mutable_own_lists() = parcel->floors->own_lists();
+  parcel->floors = std::make_shared<const Floors>(std::move(*floors.mutable_floors()));
+  for (Ticket& ticket : parcel->tickets) {
+    if (ticket.standing == TileKey::FLOORLESS) ticket.standing = TileKey::VISITOR;
+  }
+  Announce(parcel->tickets);
+}
+
+std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
+  const auto [parcel, packed] = std::move(tiles_.extract(ticket).mapped());
+  std::vector<Piece> pieces;
+  for (const auto& piece : parcel->pieces) pieces.push_back(*piece);
+  return [pieces = std::move(pieces), packed, floors = parcel->floors] {
+    NoteShortcut("inbox");
+    Party party = UnpackParty(*packed);
+    const std::vector<uint32_t> members = party.Members(floors->merits_size());
+    std::vector<Batch> rows;
+    auto next = members.begin();
+    for (uint32_t first = 0; const Piece& piece : pieces) {
+      std::vector<uint32_t> picks;
+      for (; next != members.end() && *next < first + piece.size; ++next) picks.push_back(*next - first);
+      first += piece.size;
+      if (!picks.empty()) rows.push_back(piece.Read(std::move(picks)));
+    }
+    return TileInput{{Concatenate(rows)}, std::move(party.probes), FloorsAt(members, *floors)};
+  };
+}
+
+void Inbox::NoteFailure(const Error& error) {
+  if (!std::exchange(has_failed_, true)) spdlog::warn("this worker parks no more tiles: {}", error.what());
+}
+
+void Inbox::Tick() {
+  const auto is_gone = [](const auto& weak) { return weak.expired(); };
+  std::erase_if(segments_, is_gone);
+  std::erase_if(unwritten_, is_gone);
+  const double now = context_.runtime.Now();
+  std::erase_if(parcels_, [&](const auto& entry) {
+    const std::shared_ptr<Held> parcel = entry.second.lock();
+    if (parcel && (parcel->is_whole() || now - parcel->heard_at < kAbandonedSeconds)) return false;
+    if (parcel) std::ranges::for_each(parcel->tickets, std::bind_front(&Inbox::Drop, this));
+    return true;
+  });
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,91 @@
+// Keeps the queries of the tiles that owners have parked at this holder, in memory or on scratch.
+//
+// A parcel is arriving, from its first piece to its last, and is then parked. It goes with its last tile. It
+// is only a copy: its owner sends again whatever is declined, dropped or damaged here.
+//
+// A parcel that the planned room cannot take is declined. On scratch, pieces gather in memory until they fill
+// a segment, and a piece that comes while the disk is far behind is refused.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/worker/job_context.h"
+#include "cluster/worker/ticket.h"
+#include "exchange/scratch_rows.h"
+
+namespace nearjoin {
+
+class Inbox {
+ public:
+  // It hears of tiles that are parked, and again when their floors have come.
+  using OnParked = std::function<void(std::vector<Ticket>)>;
+
+  Inbox(JobContext& context, OnParked on_parked) : context_(context), on_parked_(std::move(on_parked)) {}
+
+  void OnPiece(const Caller& caller, const ParcelPiece& piece, bool takes_parcels);
+  void OnFloors(ParcelFloors floors);
+
+  // Removes a tile that is parked. The result is for any thread, and throws if the disk fails.
+  std::function<TileInput()> Take(const Ticket& ticket);
+  void Drop(const Ticket& ticket) { tiles_.erase(ticket); }
+  // It then takes no more parcels.
+  void NoteFailure(const Error& error);
+  void Tick();
+
+ private:
+  // Some consecutive queries of a parcel.
+  struct Piece {
+    Batch Read(std::vector<uint32_t> picks) const;
+
+    uint32_t size = 0;
+    Batch rows;          // Null once they are in a segment.
+    uint64_t bytes = 0;  // Of those.
+    std::shared_ptr<const ScratchRows> segment;
+    uint32_t first_in_segment = 0;
+  };
+
+  struct Held {
+    bool is_whole() const { return std::cmp_equal(arrived, floors->merits_size()); }
+
+    std::vector<Ticket> tickets;
+    std::shared_ptr<const Floors> floors;
+    std::vector<std::shared_ptr<Piece>> pieces;
+    uint32_t arrived = 0;  // Of its queries.
+    uint64_t query_bytes = 0;
+    uint64_t other_bytes = 0;
+    double heard_at = 0;
+  };
+
+  struct Tile {
+    std::shared_ptr<Held> parcel;
+    std::shared_ptr<const PackedParty> party;
+  };
+
+  std::shared_ptr<Held> Find(uint64_t parcel) const;
+  uint64_t SegmentBytes() const;
+  bool HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const;
+  // Null if it is declined.
+  std::shared_ptr<Held> Admit(const Address& owner, const ParcelPiece& first, bool takes_parcels);
+  void Append(Held& parcel, const Batch& rows);
+  // Those of the tiles that are still here.
+  void Announce(std::vector<Ticket> tickets);
+  // Those that are still wanted, and their bytes.
+  std::pair<std::vector<std::shared_ptr<Piece>>, uint64_t> Unwritten() const;
+  void Flush();
+
+  JobContext& context_;
+  OnParked on_parked_;
+  std::map<Ticket, Tile> tiles_;
+  std::map<uint64_t, std::weak_ptr<Held>> parcels_;
+  std::vector<std::weak_ptr<Piece>> unwritten_;
+  std::vector<std::weak_ptr<const ScratchRows>> segments_;
+  uint64_t busy_bytes_ = 0;  // Of the pieces that are being unsealed or written.
+  bool is_writing_ = false;
+  bool has_failed_ = false;
+  Scope scope_{context_.runtime};
+};
+
+}  // namespace nearjoin

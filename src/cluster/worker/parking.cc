@@ -1,0 +1,296 @@
+#include "cluster/worker/parking.h"
+
+#include <ranges>
+#include <utility>
+
+#include "base/choices.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+// Any number of owners may each have a few pieces on their way to one holder.
+constexpr uint64_t kPieceBytes = kMiB;
+constexpr uint64_t kMemoryPerPiece = 512;
+constexpr size_t kParcelsPerHolder = 2;
+constexpr int kTriesOfPiece = 5;
+// A tile that is answered sooner is not worth an offer to another copy.
+constexpr double kSpareSeconds = 0.5;
+// A block that hears nothing reminds its holders after this long, plus a share of its tiles' wait.
+constexpr double kRemindSeconds = 1;
+constexpr double kRemindShare = 0.25;
+
+}  // namespace
+
+std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe, uint64_t seed) {
+  const Address& self = context.runtime.address();
+  std::vector<Address> holders = context.routes().HoldersOf(stripe);
+  seed = Hash(self, seed);
+  std::ranges::sort(holders, {},
+                    [&](const Address& holder) { return std::pair(holder != self, Hash(holder, seed)); });
+  // Silence can change between two looks, so it is no key for a sort.
+  std::ranges::stable_partition(holders,
+                                [&](const Address& holder) { return !context.peers.IsSilent(holder); });
+  return holders;
+}
+
+TileKey::Standing Parking::StandingOf(const Visit& visit) const {
+  if (visit.place == Visit::kHome) return TileKey::HOME;
+  return visit.place == Visit::kAway && awaits_floors_ ? TileKey::FLOORLESS : TileKey::VISITOR;
+}
+
+void Parking::AddTo(TileKeys& keys, uint64_t number, const Tile& tile, TileKey::Standing standing) const {
+  TileKey& key = AddKey(keys, task_, tile.visit.stripe, number);
+  key.set_queries(tile.visit.party->SizeAmong(span_->size()));
+  key.set_standing(standing);
+  key.set_is_parked(standing != TileKey::SPARE);
+}
+
+void Parking::Park(std::vector<Visit>& visits) {
+  awaits_floors_ |= std::ranges::count(visits, Visit::kAway, &Visit::place) > 0;
+  const Layout& layout = context_.layout();
+  if (StepAt(context_.plan(), task_.step).kind() == Step::SCORE &&
+      (layout.has_elevator() || layout.inbox_bytes() > 0))
+    Distribute(visits);
+}
+
+// Each block has its own order of the holders, so the copies of a stripe get equal shares.
+void Parking::Distribute(std::vector<Visit>& visits) {
+  const Address& self = context_.runtime.address();
+  std::map<Address, uint64_t> parcel_for;
+  std::set<Address> homes;
+  std::erase_if(visits, [&](const Visit& visit) {
+    if (visit.party->probes.size() == 0 || visit.may_sketch) return false;
+    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe, task_.index);
+    if (holders.empty() || (holders.front() != self && context_.layout().inbox_bytes() == 0)) return false;
+    const uint64_t parcel = parcel_for.try_emplace(holders.front(), context_.runtime.Random()).first->second;
+    const uint64_t number = context_.runtime.Random();
+    const Tile& tile = tiles_[number] = {.visit = visit,
+                                         .holder = holders.front(),
+                                         .parcel = parcel,
+                                         .is_parked = holders.front() == self,
+                                         .due_since = context_.runtime.Now()};
+    parcels_[parcel].tiles.push_back(number);
+    parcels_[parcel].is_parked = tile.is_parked;
+    if (tile.is_parked) AddTo(offers_[self], number, tile, StandingOf(visit));
+    if (visit.place == Visit::kHome) homes.insert(tile.holder);
+    return true;
+  });
+  Post();
+  std::vector<std::pair<Address, uint64_t>> order(parcel_for.begin(), parcel_for.end());
+  std::ranges::sort(order, {},
+                    [&](const auto& to) { return std::pair(!homes.contains(to.first), to.second); });
+  for (const auto& [holder, parcel] : order) {
+    if (holder != self) Ship(parcel, holder);
+  }
+}
+
+std::vector<uint64_t> Parking::TilesOf(uint64_t parcel) const {
+  return parcels_.contains(parcel) ? parcels_.at(parcel).tiles : std::vector<uint64_t>();
+}
+
+Detached Parking::Ship(uint64_t parcel, Address holder) {
+  const auto enter = [this](Turnstile& turnstile) {
+    return scope_.Expect<Turnstile::Turn>([&](const auto& begin) { turnstile.Enter(scope_, begin); });
+  };
+  const auto holders_turn = co_await enter(
+      context_.parcels_ahead_to.try_emplace(holder, context_.runtime, kParcelsPerHolder).first->second);
+  const auto turn = co_await enter(context_.parcels_ahead);
+  if (!parcels_.contains(parcel)) co_return;
+
+  TileKeys keys;
+  std::vector<std::shared_ptr<const Party>> parties;
+  for (const uint64_t number : TilesOf(parcel)) {
+    const Tile& tile = tiles_.at(number);
+    AddTo(keys, number, tile, StandingOf(tile.visit));
+    parties.push_back(tile.visit.party);
+  }
+  const auto members = std::make_shared<const std::vector<uint32_t>>(MembersOfAny(*span_, parties));
+  if (std::ranges::count(keys.keys(), TileKey::FLOORLESS, &TileKey::standing) > 0)
+    parcels_.at(parcel).floorless = *members;
+  const uint64_t row_bytes = DivideUp(BytesToCopy(span_->queries().batch), span_->size());
+  const size_t step = DivideUp(
+      SizeOf("piece", 256, std::min(kPieceBytes, context_.plan().worker_bytes() / kMemoryPerPiece + 1)),
+      row_bytes);
+
+  bool is_taken = !context_.peers.HasDeclinedLately(holder);
+  for (size_t first = 0; first < members->size() && is_taken; first += step) {
+    const auto pack = [=, span = span_, identity = context_.work->identity()] {
+      Question question;
+      ParcelPiece& piece = *question.mutable_to_park();
+      piece.set_parcel(parcel);
+      piece.set_first(first);
+      const auto some = std::span(*members).subspan(first, std::min(step, members->size() - first));
+      piece.set_queries(SealForWire(Pick(span->queries().batch, {some.begin(), some.end()}),
+                                    identity + Hash(first, parcel)));
+      if (first > 0) return question;
+      *piece.mutable_contents()->mutable_tiles() = keys;
+      *piece.mutable_contents()->mutable_packed() = PackAllButQueries(*span, parties, *members);
+      piece.set_bytes(row_bytes * members->size());
+      return question;
+    };
+    is_taken = co_await Deliver(parcel, holder, pack);
+  }
+  if (!parcels_.contains(parcel)) co_return;
+  if (!is_taken) co_return Return(WithdrawAll([&](const Tile& tile) { return tile.parcel == parcel; }));
+  parcels_.at(parcel).is_parked = true;
+  for (const uint64_t number : TilesOf(parcel)) tiles_.at(number).is_parked = true;
+  if (!awaits_floors_) SendFloors(parcel);
+}
+
+// A holder refuses a piece that is damaged, or that comes while its disk is behind.
+Future<bool> Parking::Deliver(uint64_t parcel, Address holder, std::function<Question()> pack) {
+  for (int tries = 0; tries < kTriesOfPiece; ++tries) {
+    if (context_.peers.IsSilent(holder) && context_.peers.IsLost(holder, 0)) break;
+    if (tries > 1) co_await scope_.Sleep(scope_.Jittered(std::ldexp(kTickSeconds, tries)));
+    Question question = co_await scope_.Persist(pack, context_.OnError(task_));
+    if (!parcels_.contains(parcel)) break;
+    const auto reply = co_await scope_.Expect<std::optional<Reply>>(
+        [&](const auto& done) { context_.calls.Ask(scope_, holder, std::move(question), done); });
+    if (!parcels_.contains(parcel)) break;
+    if (reply) co_return true;
+  }
+  co_return false;
+}
+
+void Parking::GiveFloors() {
+  awaits_floors_ = false;
+  for (const auto& [number, tile] : tiles_) {
+    if (tile.holder == context_.runtime.address() && tile.visit.place == Visit::kAway)
+      AddTo(offers_[tile.holder], number, tile, TileKey::VISITOR);
+  }
+  for (const auto& [parcel, shipment] : parcels_) {
+    if (shipment.is_parked) SendFloors(parcel);
+  }
+  Post();
+}
+
+void Parking::SendFloors(uint64_t parcel) {
+  Shipment& shipment = parcels_.at(parcel);
+  if (shipment.floorless.empty()) return;
+  PeerMessage message;
+  message.mutable_floors()->set_parcel(parcel);
+  Floors& floors = *message.mutable_floors()->mutable_floors() =
+      span_->FloorsFor(std::exchange(shipment.floorless, {}));
+  floors.clear_own_lists();
+  context_.peers.Send(tiles_.at(shipment.tiles.front()).holder, std::move(message));
+}
+
+void Parking::Post() {
+  for (const auto& [holder, tiles] : std::exchange(withdrawals_, {})) {
+    if (context_.routes().TakesPart(holder))
+      context_.peers.Send(holder, &PeerMessage::mutable_withdraw, tiles);
+  }
+  for (const auto& [holder, tiles] : std::exchange(offers_, {}))
+    context_.peers.Send(holder, &PeerMessage::mutable_offer, tiles);
+}
+
+Parking::Tile Parking::Remove(uint64_t number) {
+  Tile tile = std::move(tiles_.extract(number).mapped());
+  std::vector<uint64_t>& others = parcels_.at(tile.parcel).tiles;
+  std::erase(others, number);
+  if (others.empty()) parcels_.erase(tile.parcel);
+  return tile;
+}
+
+Visit Parking::Withdraw(uint64_t number, const Address& except) {
+  Tile tile = Remove(number);
+  tile.spares.insert(tile.holder);
+  tile.spares.erase(except);
+  for (const Address& holder : tile.spares) AddKey(withdrawals_[holder], task_, tile.visit.stripe, number);
+  return std::move(tile.visit);
+}
+
+std::vector<Visit> Parking::WithdrawAll(const std::function<bool(const Tile&)>& passes) {
+  std::vector<Visit> visits;
+  for (auto next = tiles_.begin(); next != tiles_.end();) {
+    if (const auto& [number, tile] = *next++; passes(tile)) visits.push_back(Withdraw(number));
+  }
+  Post();
+  return visits;
+}
+
+std::vector<Visit> Parking::Recall(const std::function<bool(const Visit&)>& passes) {
+  return WithdrawAll([&](const Tile& tile) { return passes(tile.visit); });
+}
+
+void Parking::Return(std::vector<Visit> visits) {
+  if (visits.empty()) return;
+  NoteShortcut("returned tiles");
+  std::ranges::move(visits, std::back_inserter(returned_));
+  scope_.After(0, on_returned_);
+}
+
+std::optional<Parking::Tile> Parking::OnClaim(const Address& holder, uint64_t number) {
+  const auto tile = tiles_.find(number);
+  if (tile == tiles_.end() || (tile->second.holder != holder && !tile->second.spares.contains(holder)))
+    return std::nullopt;
+  return Remove(number);
+}
+
+void Parking::OnDecline(const Address& holder, const TileKeys& tiles) {
+  std::vector<Visit> declined;
+  for (const TileKey& key : tiles.keys()) {
+    if (const auto tile = tiles_.find(key.visit()); tile != tiles_.end() && tile->second.holder == holder)
+      declined.push_back(Withdraw(key.visit(), holder));
+  }
+  if (!declined.empty()) context_.peers.NoteDeclined(holder);
+  Post();
+  Return(std::move(declined));
+}
+
+void Parking::OnAnswer(const Address& holder, uint64_t number) {
+  if (!tiles_.contains(number)) return;
+  answered_at_ = context_.runtime.Now();
+  Withdraw(number, holder);
+}
+
+// To the next copy in this block's order. Widening reaches one more, and repeats the earlier offers.
+void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
+  tile.has_spares = true;
+  std::vector<Address> others = PreferredHolders(context_, tile.visit.stripe, task_.index);
+  std::erase(others, tile.holder);
+  others.resize(std::min(others.size(), widens ? tile.spares.size() + 1 : 1));
+  for (const Address& other : others) {
+    if (tile.spares.insert(other).second || widens) AddTo(offers_[other], number, tile, TileKey::SPARE);
+  }
+}
+
+void Parking::Tick() {
+  const double now = context_.runtime.Now();
+  const RouteTable& routes = context_.routes();
+  const bool rerouted = std::exchange(holders_version_, routes.holders_version()) != routes.holders_version();
+  if (rerouted) {
+    // A stripe that must be loaded again gives its tiles time to go ahead once more.
+    auto homeless =
+        WithdrawAll([&](const Tile& tile) { return !routes.Holds(tile.holder, tile.visit.stripe); });
+    Distribute(homeless);
+    Return(std::move(homeless));
+  }
+  std::erase_if(reminded_, [&](const auto& reminded) {
+    const auto& [holder, since] = reminded;
+    if (context_.runtime.SilentFor(holder) < now - since) return true;
+    if (!context_.peers.IsLost(holder, since)) return holder == context_.runtime.address();
+    Return(WithdrawAll([&](const Tile& tile) { return tile.holder == holder; }));
+    return true;
+  });
+  const double least_wait =
+      kRemindSeconds + (context_.layout().has_elevator() ? context_.layout().stripe_seconds() : 0);
+  for (auto& [number, tile] : tiles_) {
+    const TileKey::Standing standing = StandingOf(tile.visit);
+    if (standing == TileKey::FLOORLESS || routes.unready().contains(tile.visit.stripe)) tile.due_since = now;
+    const double waited = now - tile.due_since;
+    if (waited < kSpareSeconds) continue;
+    const bool reminds = now - std::max({answered_at_, tile.reminded_at, tile.due_since}) >=
+                         least_wait + kRemindShare * waited;
+    if (reminds) tile.reminded_at = now;
+    if (reminds && tile.is_parked) {
+      AddTo(offers_[tile.holder], number, tile, standing);
+      reminded_.try_emplace(tile.holder, now);
+    }
+    if (reminds || rerouted || !tile.has_spares) OfferSpare(number, tile, reminds);
+  }
+  Post();
+}
+
+}  // namespace nearjoin
