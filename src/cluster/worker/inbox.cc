@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "base/choices.h"
-#include "base/count_up.h"
-#include "join/parcel.h"
 
 namespace nearjoin {
 namespace {
@@ -20,13 +19,6 @@ constexpr uint64_t kMemoryPerOtherByte = 16;
 constexpr double kAbandonedSeconds = 60;  // For a parcel's next piece.
 
 }  // namespace
-
-Batch Inbox::Piece::Read(std::vector<uint32_t> picks) const {
-  if (rows) return Pick(rows, std::move(picks));
-  NoteShortcut("inbox on scratch");
-  for (uint32_t& pick : picks) pick += first_in_segment;
-  return segment->Read(picks);
-}
 
 std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t parcel) const {
   const auto found = parcels_.find(parcel);
@@ -63,17 +55,24 @@ bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
 std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const ParcelPiece& first,
                                           bool takes_parcels) {
   const auto& [keys, packed] = std::tie(first.contents().tiles(), first.contents().packed());
-  auto parcel = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors()),
-                                            .query_bytes = first.bytes(),
-                                            .other_bytes = packed.SpaceUsedLong()});
-  for (const TileKey& key : keys.keys())
+  const uint64_t queries = packed.floors().merits_size();
+  auto parcel = std::make_shared<Held>(
+      Held{.floors = std::make_shared<const Floors>(packed.floors()), .other_bytes = packed.SpaceUsedLong()});
+  uint64_t visits = 0;
+  for (const TileKey& key : keys.keys()) {
     parcel->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
+    visits += key.queries();
+  }
+  parcel->query_bytes = first.bytes() / queries * (context_.layout().inbox_on_scratch() ? visits : queries);
   if (!takes_parcels || has_failed_ || !HasRoomFor(parcel->query_bytes, parcel->other_bytes)) {
     TellOwners(context_.peers, &PeerMessage::mutable_decline, parcel->tickets);
     return nullptr;
   }
-  for (int place = 0; const Ticket& ticket : parcel->tickets)
-    tiles_[ticket] = {parcel, std::make_shared<const PackedParty>(packed.parties(place++))};
+  for (int place = 0; const Ticket& ticket : parcel->tickets) {
+    Party party = UnpackParty(packed.parties(place++));
+    tiles_[ticket] = {parcel,
+                      std::make_shared<const Party>(party.Members(queries), false, std::move(party.probes))};
+  }
   parcels_[first.parcel()] = parcel;
   return parcel;
 }
@@ -105,9 +104,20 @@ void Inbox::OnPiece(const Caller& caller, const ParcelPiece& piece, bool takes_p
 }
 
 void Inbox::Append(Held& parcel, const Batch& rows) {
-  parcel.pieces.push_back(std::make_shared<Piece>(rows->num_rows(), rows, BytesOf(rows)));
-  parcel.arrived += rows->num_rows();
-  if (context_.layout().inbox_on_scratch()) unwritten_.push_back(parcel.pieces.back());
+  const uint32_t first = std::exchange(parcel.arrived, parcel.arrived + rows->num_rows());
+  const uint64_t row_bytes = DivideUp(BytesToCopy(rows), rows->num_rows());
+  for (const Ticket& ticket : parcel.tickets) {
+    const auto tile = tiles_.find(ticket);
+    if (tile == tiles_.end()) continue;
+    const std::vector<uint32_t>& members = tile->second.party->queries;
+    std::vector<uint32_t> picks(std::ranges::lower_bound(members, first),
+                                std::ranges::lower_bound(members, parcel.arrived));
+    for (uint32_t& pick : picks) pick -= first;
+    if (picks.empty()) continue;
+    const auto stretch = std::make_shared<Stretch>(ticket.stripe, picks.size() * row_bytes, rows, picks);
+    tile->second.stretches.push_back(stretch);
+    if (context_.layout().inbox_on_scratch()) unwritten_.push_back(stretch);
+  }
   Flush();
   if (parcel.is_whole()) Announce(parcel.tickets);
 }
@@ -117,37 +127,41 @@ void Inbox::Announce(std::vector<Ticket> tickets) {
   on_parked_(std::move(tickets));
 }
 
-std::pair<std::vector<std::shared_ptr<Inbox::Piece>>, uint64_t> Inbox::Unwritten() const {
-  std::vector<std::shared_ptr<Piece>> pieces;
+std::pair<std::vector<std::shared_ptr<Inbox::Stretch>>, uint64_t> Inbox::Unwritten() const {
+  std::vector<std::shared_ptr<Stretch>> stretches;
   uint64_t bytes = 0;
   for (const auto& weak : unwritten_) {
-    if (auto piece = weak.lock()) bytes += pieces.emplace_back(std::move(piece))->bytes;
+    if (auto stretch = weak.lock()) bytes += stretches.emplace_back(std::move(stretch))->bytes;
   }
-  return {std::move(pieces), bytes};
+  return {std::move(stretches), bytes};
 }
 
 void Inbox::Flush() {
-  const auto [pieces, bytes] = Unwritten();
-  if (is_writing_ || has_failed_ || pieces.empty() || bytes < SegmentBytes()) return;
+  auto [stretches, bytes] = Unwritten();
+  if (is_writing_ || has_failed_ || stretches.empty() || bytes < SegmentBytes()) return;
   is_writing_ = true;
   busy_bytes_ += bytes;
   unwritten_.clear();
-  std::vector<RowSlice> slices;
-  uint32_t rows = 0;
-  for (const auto& piece : pieces) {
-    slices.push_back({piece->rows, 0, piece->size});
-    rows += piece->size;
+  std::ranges::stable_sort(stretches, {}, &Stretch::stripe);
+  std::vector<RowSlice> pieces;
+  std::map<Batch, uint32_t> first_of_piece;
+  std::vector<uint32_t> order;
+  for (uint32_t rows = 0; const auto& stretch : stretches) {
+    const auto [piece, is_new] = first_of_piece.try_emplace(stretch->rows, rows);
+    if (is_new) rows += pieces.emplace_back(stretch->rows, 0, stretch->rows->num_rows()).count;
+    stretch->first = order.size();
+    stretch->count = stretch->picks.size();
+    for (const uint32_t pick : stretch->picks) order.push_back(piece->second + pick);
   }
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [work = context_.work, slices, rows] {
-        return std::make_shared<const ScratchRows>(work->resources().scratch, slices, CountUpTo(rows));
+      [work = context_.work, pieces, order] {
+        return std::make_shared<const ScratchRows>(work->resources().scratch, pieces, order,
+                                                   Caching::kUncached);
       },
-      [this, pieces, bytes](const std::shared_ptr<const ScratchRows>& segment) {
-        for (uint32_t first = 0; const auto& piece : pieces)
-          *piece = {.size = piece->size,
-                    .segment = segment,
-                    .first_in_segment = std::exchange(first, first + piece->size)};
+      [this, stretches, bytes](const std::shared_ptr<const ScratchRows>& segment) {
+        for (const auto& stretch : stretches)
+          *stretch = {.segment = segment, .first = stretch->first, .count = stretch->count};
         segments_.push_back(segment);
         is_writing_ = false;
         busy_bytes_ -= bytes;
@@ -168,22 +182,27 @@ void Inbox::OnFloors(ParcelFloors floors) {
 }
 
 std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
-  const auto [parcel, packed] = std::move(tiles_.extract(ticket).mapped());
-  std::vector<Piece> pieces;
-  for (const auto& piece : parcel->pieces) pieces.push_back(*piece);
-  return [pieces = std::move(pieces), packed, floors = parcel->floors] {
-    NoteShortcut("inbox");
-    Party party = UnpackParty(*packed);
-    const std::vector<uint32_t> members = party.Members(floors->merits_size());
-    std::vector<Batch> rows;
-    auto next = members.begin();
-    for (uint32_t first = 0; const Piece& piece : pieces) {
-      std::vector<uint32_t> picks;
-      for (; next != members.end() && *next < first + piece.size; ++next) picks.push_back(*next - first);
-      first += piece.size;
-      if (!picks.empty()) rows.push_back(piece.Read(std::move(picks)));
+  const Tile tile = std::move(tiles_.extract(ticket).mapped());
+  std::vector<Stretch> stretches;
+  for (const auto& stretch : tile.stretches) {
+    Stretch* last = stretches.empty() ? nullptr : &stretches.back();
+    if (last != nullptr && last->segment && last->segment == stretch->segment &&
+        last->first + last->count == stretch->first) {
+      last->count += stretch->count;
+    } else {
+      stretches.push_back(*stretch);
     }
-    return TileInput{{Concatenate(rows)}, std::move(party.probes), FloorsAt(members, *floors)};
+  }
+  return [stretches = std::move(stretches), party = tile.party, floors = tile.parcel->floors] {
+    NoteShortcut("inbox");
+    std::vector<Batch> rows;
+    for (const Stretch& stretch : stretches) {
+      NoteShortcut("inbox on scratch", stretch.segment != nullptr);
+      std::vector<uint32_t> written(stretch.count);
+      std::iota(written.begin(), written.end(), stretch.first);
+      rows.push_back(stretch.segment ? stretch.segment->Read(written) : Pick(stretch.rows, stretch.picks));
+    }
+    return TileInput{{Concatenate(rows)}, party->probes, FloorsAt(party->queries, *floors)};
   };
 }
 

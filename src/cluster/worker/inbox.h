@@ -3,8 +3,9 @@
 // A parcel is arriving, from its first piece to its last, and is then parked. It goes with its last tile. It
 // is only a copy: its owner sends again whatever is declined, dropped or damaged here.
 //
-// A parcel that the planned room cannot take is declined. On scratch, pieces gather in memory until they fill
-// a segment, and a piece that comes while the disk is far behind is refused.
+// A parcel that the planned room cannot take is declined. In memory, its tiles share its queries. On scratch,
+// pieces gather until they fill a segment, which has each tile's queries together, stripe by stripe. So a
+// stop reads only what it needs, and in order. A piece that comes while the disk is far behind is refused.
 #pragma once
 
 #include <functional>
@@ -15,6 +16,7 @@
 #include "cluster/worker/job_context.h"
 #include "cluster/worker/ticket.h"
 #include "exchange/scratch_rows.h"
+#include "join/parcel.h"
 
 namespace nearjoin {
 
@@ -36,15 +38,16 @@ class Inbox {
   void Tick();
 
  private:
-  // Some consecutive queries of a parcel.
-  struct Piece {
-    Batch Read(std::vector<uint32_t> picks) const;
-
-    uint32_t size = 0;
-    Batch rows;          // Null once they are in a segment.
-    uint64_t bytes = 0;  // Of those.
+  // A tile's queries in one piece.
+  struct Stretch {
+    uint32_t stripe = 0;
+    uint64_t bytes = 0;
+    // The piece and the picks, until they are in a segment.
+    Batch rows;
+    std::vector<uint32_t> picks;
     std::shared_ptr<const ScratchRows> segment;
-    uint32_t first_in_segment = 0;
+    uint32_t first = 0;
+    uint32_t count = 0;
   };
 
   struct Held {
@@ -52,7 +55,6 @@ class Inbox {
 
     std::vector<Ticket> tickets;
     std::shared_ptr<const Floors> floors;
-    std::vector<std::shared_ptr<Piece>> pieces;
     uint32_t arrived = 0;  // Of its queries.
     uint64_t query_bytes = 0;
     uint64_t other_bytes = 0;
@@ -61,7 +63,8 @@ class Inbox {
 
   struct Tile {
     std::shared_ptr<Held> parcel;
-    std::shared_ptr<const PackedParty> party;
+    std::shared_ptr<const Party> party;  // It lists its members.
+    std::vector<std::shared_ptr<Stretch>> stretches;
   };
 
   std::shared_ptr<Held> Find(uint64_t parcel) const;
@@ -73,14 +76,14 @@ class Inbox {
   // Those of the tiles that are still here.
   void Announce(std::vector<Ticket> tickets);
   // Those that are still wanted, and their bytes.
-  std::pair<std::vector<std::shared_ptr<Piece>>, uint64_t> Unwritten() const;
+  std::pair<std::vector<std::shared_ptr<Stretch>>, uint64_t> Unwritten() const;
   void Flush();
 
   JobContext& context_;
   OnParked on_parked_;
   std::map<Ticket, Tile> tiles_;
   std::map<uint64_t, std::weak_ptr<Held>> parcels_;
-  std::vector<std::weak_ptr<Piece>> unwritten_;
+  std::vector<std::weak_ptr<Stretch>> unwritten_;
   std::vector<std::weak_ptr<const ScratchRows>> segments_;
   uint64_t busy_bytes_ = 0;  // Of the pieces that are being unsealed or written.
   bool is_writing_ = false;
