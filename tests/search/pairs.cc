@@ -36,7 +36,8 @@ constexpr std::string_view kOptions[] = {"COSINE",
                                          "--recall",
                                          "--nprobe"};
 
-enum Methods { kExact, kApprox, kBoth };
+// A way for tiles to travel that takes a cluster and some luck need only be reached with each way to probe.
+enum Methods { kExact, kApprox, kBoth, kProbing };
 
 struct Shortcut {
   std::string_view name;
@@ -72,10 +73,10 @@ std::vector<Shortcut> Shortcuts() {
           {"own list", kApprox},
           {"elevator", kApprox},
           {"inbox", kApprox},
-          {"inbox on scratch", kApprox},
-          {"joined tiles", kApprox},
-          {"no floors", kApprox},
-          {"returned tiles", kApprox},
+          {"inbox on scratch", kProbing},
+          {"joined tiles", kProbing},
+          {"no floors", kProbing},
+          {"returned tiles", kProbing},
           {"pieces", kApprox},
           {"dropped codes", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
@@ -101,6 +102,7 @@ Names AllowedPairs() {
       if (std::ranges::any_of(never_with,
                               [&](auto start) { return (std::string(option) + ' ').starts_with(start); }))
         continue;
+      if (methods == kProbing && option != "--recall" && option != "--nprobe") continue;
       if (methods != kExact) pairs.insert(NameOfPair(false, name, option));
       if (methods != kApprox && option != "--recall" && option != "--nprobe")
         pairs.insert(NameOfPair(true, name, option));

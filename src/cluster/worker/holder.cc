@@ -244,7 +244,7 @@ bool Holder::Serve(const Elevator::Line& line) {
   std::vector<Ticket> joined;
   for (double queries = 0; const Ticket& ticket : line.tickets) {
     queries += ticket.queries;
-    if (!ticket.is_parked || (queries > most && !joined.empty())) break;
+    if (!ticket.is_parked || (!joined.empty() && Pays("ending a join", queries > most))) break;
     joined.push_back(ticket);
   }
   if (ShareOutRoom(joined) > RoomLeft()) return false;
