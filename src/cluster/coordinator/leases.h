@@ -1,6 +1,7 @@
 // Who works on which task of one step.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -52,6 +53,9 @@ class Leases {
   // The task that Grant gives next, unless it is one that is late.
   std::optional<uint32_t> next() const {
     return fresh_.empty() ? std::nullopt : std::optional(*fresh_.begin());
+  }
+  double FreshPerLeased() const {
+    return static_cast<double>(fresh_.size()) / std::max<double>(leased_.size(), 1);
   }
   double UsualSeconds(double guess) const { return latency_.Usual(guess); }
   // How often a task was leased again, beyond the workers that it has from the start.

@@ -4,6 +4,8 @@
 #include <format>
 #include <utility>
 
+#include "base/arithmetic.h"
+#include "base/count_up.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -44,9 +46,6 @@ void PassPlacement::Hear(const Address& worker) {
   if (is_draining || heartbeat.stripes_name() != job_.plan.stripes_name()) return;
   for (const uint32_t stripe : heartbeat.ready_stripes())
     copies_->NoteReady(worker, stripe, job_.runtime.Now());
-  // Where queries probe, the pairs that a worker scores in a second tell more of its lists than of its speed.
-  if (!job_.plan.has_approx() && job_.plan.spec().match_on().empty())
-    copies_->NoteScored(worker, heartbeat.counters().pairs(), heartbeat.busy_seconds());
 }
 
 bool PassPlacement::CanLoad(const TaskBoard& board) const {
@@ -66,9 +65,13 @@ bool PassPlacement::Place(const TaskBoard& board) {
   }
   for (uint32_t step = next_to_weigh_; std::cmp_less(step, job_.plan.steps_size()); ++step) {
     const auto receipt = board.receipts().find({step, 0});
-    if (receipt == board.receipts().end() || receipt->second.stripe_loads().empty()) continue;
-    copies_->Weigh(receipt->second.stripe_loads());
-    copies_->Group(receipt->second.stripe_order());
+    if (receipt == board.receipts().end()) continue;
+    const Receipt& found = receipt->second;
+    if (found.stripe_loads().empty() && found.home_stripes().empty()) continue;
+    if (!found.stripe_loads().empty()) copies_->Weigh(found.stripe_loads());
+    if (!found.stripe_order().empty()) copies_->Group(found.stripe_order());
+    if (!found.home_stripes().empty())
+      home_stripes_.assign(found.home_stripes().begin(), found.home_stripes().end());
     next_to_weigh_ = step + 1;
   }
   if (!copies_->is_loading() && CanLoad(board)) copies_->StartLoading(now);
@@ -76,19 +79,48 @@ bool PassPlacement::Place(const TaskBoard& board) {
   return begins_pass;
 }
 
-void PassPlacement::NoteFinished(const Step& step) {
-  if (copies_ && step.has_pass()) copies_->ForgetSpeeds();
+void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
+  const double now = job_.runtime.Now();
+  if (!copies_ || now < relieved_at_ + job_.roster.HeartbeatSeconds()) return;
+  relieved_at_ = now;
+  StripeCopies::Backlogs backlogs{.awaits_store = is_store_busy};
+  for (const uint32_t step : board.active()) {
+    backlogs.awaits_store |= StepAt(job_.plan, step).kind() == Step::READ_BASE;
+    if (StepAt(job_.plan, step).has_pass()) backlogs.blocks_to_come = board.LeasesOf(step).FreshPerLeased();
+  }
+  for (const Address& worker : job_.crew.members()) {
+    const Heartbeat& says = job_.crew.HeartbeatOf(worker);
+    backlogs.workers[worker] = {{says.waits().begin(), says.waits().end()},
+                                says.underused() && !is_store_busy};
+  }
+  for (const uint32_t stripe : copies_->Relieve(backlogs, now))
+    job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
 
-void PassPlacement::Relieve(const std::set<Address>& idle) {
-  if (!copies_) return;
-  std::map<Address, StripeCopies::Waits> waits;
-  for (const Address& worker : job_.crew.members()) {
-    const auto& own = job_.crew.HeartbeatOf(worker).waits();
-    waits[worker].insert(own.begin(), own.end());
+// No worker gets more than its share. The blocks that are left over go to whoever has room.
+Step PassPlacement::WithHomes(Step step) const {
+  if (!copies_ || step.kind() != Step::SCORE || home_stripes_.size() != step.tasks() ||
+      job_.plan.layout().passes() > 1)
+    return step;
+  const size_t share = DivideUp(step.tasks(), std::max<size_t>(job_.crew.members().size(), 1));
+  const auto holders = copies_->Holders();
+  // Those with the least choice go first.
+  std::vector<uint32_t> blocks = CountUpTo(step.tasks());
+  std::ranges::stable_sort(blocks, {},
+                           [&](uint32_t block) { return holders.at(home_stripes_[block]).size(); });
+  std::map<Address, std::vector<uint32_t>> blocks_of;
+  for (const uint32_t block : blocks) {
+    const std::vector<Address>& own = holders.at(home_stripes_[block]);
+    const auto best =
+        std::ranges::min_element(own, {}, [&](const Address& holder) { return blocks_of[holder].size(); });
+    blocks_of[best != own.end() && blocks_of[*best].size() < share ? *best : ""].push_back(block);
   }
-  for (const uint32_t stripe : copies_->Relieve(waits, idle, job_.runtime.Now()))
-    job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
+  for (const auto& [worker, own] : blocks_of) {
+    Step::Home& home = *step.add_homes();
+    home.set_worker(worker);
+    home.mutable_tasks()->Assign(own.begin(), own.end());
+  }
+  return step;
 }
 
 void PassPlacement::FillOrders(const Address& worker, Orders& orders) const {

@@ -17,8 +17,8 @@ class PassPlacement : public Placement {
   void Remove(const Address& worker) override;
   void Hear(const Address& worker) override;
   bool Place(const TaskBoard& board) override;
-  void NoteFinished(const Step& step) override;
-  void Relieve(const std::set<Address>& idle) override;
+  void Relieve(const TaskBoard& board, bool is_store_busy) override;
+  Step WithHomes(Step step) const override;
   bool HoldsUp(const Step& step) const override { return step.has_pass() && !(copies_ && copies_->Ready()); }
   bool IsLoading(const TaskBoard& board) const override { return !IsWhole() && CanLoad(board); }
   bool IsWhole() const override { return !copies_ || copies_->Ready(); }
@@ -35,6 +35,8 @@ class PassPlacement : public Placement {
   const Job job_;
   std::optional<StripeCopies> copies_;  // Empty until a block is open.
   uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
+  std::vector<uint32_t> home_stripes_;  // By block.
+  double relieved_at_ = 0;
   uint32_t earlier_reloads_ = 0;
   // What the routes have.
   std::optional<uint32_t> routed_pass_;

@@ -41,9 +41,10 @@ class Placement {
 
   // Follows the board, before any orders go out. Returns whether the routes have changed all over.
   virtual bool Place(const TaskBoard& /*board*/) { return false; }
-  virtual void NoteFinished(const Step& /*step*/) {}
-  // Once a tick, it may move work to the `idle` workers.
-  virtual void Relieve(const std::set<Address>& /*idle*/) {}
+  // Once a tick, it may move work to other workers.
+  virtual void Relieve(const TaskBoard& /*board*/, bool /*is_store_busy*/) {}
+  // The step, with a home for each block that is best owned by a holder of its rows.
+  virtual Step WithHomes(Step step) const { return step; }
 
   // Whether the step's tasks wait for rows that no worker has ready.
   virtual bool HoldsUp(const Step& /*step*/) const { return false; }

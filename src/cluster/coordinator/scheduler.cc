@@ -22,6 +22,7 @@ namespace {
 constexpr uint32_t kMostMissingParts = 2;
 constexpr uint32_t kMostMissingFiles = 4;
 constexpr uint32_t kMostBlocksAtRisk = 2;
+constexpr size_t kWorkersPerSlowReader = 8;
 constexpr double kUnsavedShareOfAge = 0.01;
 
 std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
@@ -224,6 +225,7 @@ void Scheduler::Tick() {
   budget_.Adjust(now);
   Place();
   Relieve();
+  RelieveReaders();
   ShareChecks();
   // The products that a task takes may wait for any earlier finding, as rows wait for their lists.
   bool awaits_finding = false;
@@ -258,14 +260,43 @@ void Scheduler::Widen(uint32_t number) {
   leases.set_width(churn_.is_high() ? std::min(width, kMostBlocksAtRisk) : width);
 }
 
-// While the store is busy, it is the likely cause of a late load.
 void Scheduler::Relieve() {
-  std::set<Address> idle;
+  const bool is_store_busy = budget_.IsBusy(runtime_.Now());
+  const size_t idle = std::ranges::count_if(
+      crew_.members(), [&](const Address& worker) { return HeartbeatOf(worker).underused(); });
+  are_most_idle_ = !is_store_busy && 2 * idle >= crew_.members().size();
+  placement_->Relieve(board_, is_store_busy);
+}
+
+// Every stripe that is gathered needs rows of every reader. Once a few have kept the others waiting for twice
+// as long as a read takes, each worker that has room reads one of their chunks again.
+void Scheduler::RelieveReaders() {
+  const double now = runtime_.Now();
+  const auto reading = FindStep(plan_, Step::READ_BASE);
+  if (placement_->IsWhole() || !StripesAreGathered(plan_) || !reading || !board_.IsSettled(*reading) ||
+      budget_.IsBusy(now))
+    return swamped_since_.clear();
+  std::map<Address, double> swamped;
+  size_t room = 0;
   for (const Address& worker : crew_.members()) {
-    if (HeartbeatOf(worker).underused() && !budget_.IsBusy(runtime_.Now())) idle.insert(worker);
+    if (HeartbeatOf(worker).is_swamped()) {
+      swamped[worker] = swamped_since_.try_emplace(worker, now).first->second;
+    } else if (crew_.MayWorkAt(worker, *reading) && board_.HasRoomForProduct(worker, *reading)) {
+      ++room;
+    }
   }
-  are_most_idle_ = 2 * idle.size() >= crew_.members().size();
-  placement_->Relieve(idle);
+  if (kWorkersPerSlowReader * swamped.size() > crew_.members().size()) swamped.clear();
+  swamped_since_ = std::move(swamped);
+  const double patience = kLateTaskSeconds + 2 * board_.LeasesOf(*reading).UsualSeconds(kFirstTaskSeconds);
+  for (const auto& [worker, since] : swamped_since_) {
+    if (now - since < patience || room == 0) continue;
+    hooks_.note(std::format("the workers wait for rows from {}, and read some of its chunks again", worker));
+    for (const TaskId task : board_.ProductsOf(worker)) {
+      if (task.step != *reading || room == 0) continue;
+      board_.Move(task);
+      --room;
+    }
+  }
 }
 
 void Scheduler::Place() {
@@ -331,10 +362,13 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   if (KindAt(plan_, number).stays_with_stripes && !placement_->warm_workers().contains(worker) &&
       std::ranges::any_of(placement_->warm_workers(), can_work))
     return may_hedge && leases.GrantLate(worker, runtime_.Now());
-  if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {
-    TaskHomes& homes = homes_.try_emplace(number, step).first->second;
+  if (const Step& step = StepAt(plan_, number); !step.homes().empty() || step.kind() == Step::SCORE) {
+    if (!homes_.contains(number)) homes_.try_emplace(number, placement_->WithHomes(step));
+    TaskHomes& homes = homes_.at(number);
     if (homes.Grant(worker, leases, runtime_.Now(), can_work)) return true;
-    if (homes.AreKept(leases, runtime_.Now())) return may_hedge && leases.GrantLate(worker, runtime_.Now());
+    // A block costs little more on another owner, so it does not wait.
+    if (!step.homes().empty() && homes.AreKept(leases, runtime_.Now()))
+      return may_hedge && leases.GrantLate(worker, runtime_.Now());
   }
   return leases.Grant(worker, runtime_.Now(), may_hedge);
 }
@@ -369,7 +403,6 @@ void Scheduler::Dispatch() {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
     has_moved_on = true;
-    placement_->NoteFinished(StepAt(plan_, step));
     spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(),
                   budget_.bound());
   }

@@ -85,6 +85,7 @@ class Scheduler {
   void Dispatch();
   void Place();
   void Relieve();
+  void RelieveReaders();
   void Widen(uint32_t number);
   bool Grant(const Address& worker);
   bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
@@ -121,7 +122,8 @@ class Scheduler {
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
   bool are_most_idle_ = false;
-  double whole_at_ = runtime_.Now();  // When the blocks last waited for no rows.
+  double whole_at_ = runtime_.Now();         // When the blocks last waited for no rows.
+  std::map<Address, double> swamped_since_;  // And hardly any other.
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <numeric>
 #include <ranges>
 #include <tuple>
 
 #include "base/arithmetic.h"
+#include "base/count_up.h"
 #include "base/hash.h"
 #include "cluster/timeouts.h"
 #include "plan/steps.h"
@@ -16,28 +16,21 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kMaxSources = 8;
-// A stripe with more than so many times the mean load gets more copies, so that claims can even out what no
-// model foresees. They are bounded, since each takes time to load and crowds the page cache.
-constexpr double kMostLoadOfCopy = 2;
+// A copy takes at most this share of a worker's mean load, so that claims can even out what no model
+// foresees. But it may take so many times the mean copy's, and each takes time to load, so the copies are
+// bounded.
+constexpr double kMostShareOfWorker = 0.65;
+constexpr double kMostLoadOfMeanCopy = 2;
 constexpr double kMostCopiesOfMean = 4.0 / 3;
-constexpr double kTolerableBurden = 1.15;
-// Of the mean speed. One measure of a worker at half the speed can be as low as a quarter.
-constexpr double kSlowShare = 1.0 / 6;
-constexpr size_t kFewLoading = 16;  // One worker in so many.
-constexpr double kAnyLoad = std::numeric_limits<double>::max();
-constexpr uint32_t kFewestGroups = 3;  // For each worker, so that their loads can still be evened.
+// Ends up to so many times the usual one are within the errors of the predicted and of the reported work.
+constexpr double kTolerablePrediction = 1.15;
+constexpr double kTolerableBacklog = 1.25;
+constexpr double kLeastGain = 0.04;  // Of the time that is left.
+constexpr double kBusyShareOfIdle = 0.5;
+constexpr size_t kFewLoading = 16;   // One worker in so many.
+constexpr double kFewestGroups = 3;  // For each worker, if no shared stripe evens out their loads.
 constexpr uint32_t kMostCopiesInShortLives = 3;
-constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
-
-double MostLoadOfCopy(std::span<const double> loads) {
-  const auto stripes = static_cast<double>(loads.size());
-  for (double most = kMostLoadOfCopy * std::reduce(loads.begin(), loads.end()) / stripes;; most *= 1.05) {
-    double copies = 0;
-    for (const double load : loads) copies += std::ceil(load / most);
-    if (copies <= kMostCopiesOfMean * stripes) return most;
-  }
-}
 
 }  // namespace
 
@@ -48,8 +41,8 @@ StripeCopies::StripeCopies(const Layout& layout, uint32_t pass, uint64_t seed)
       seed_(seed),
       copies_(layout.stripes()),
       loads_(layout.stripes(), 1),
-      blocking_since_(layout.stripes()),
-      load_seconds_(layout.stripe_seconds()) {}
+      load_seconds_(layout.stripe_seconds()),
+      relief_seconds_(layout.stripe_seconds()) {}
 
 void StripeCopies::Add(const Address& worker, const Heartbeat& heartbeat, double now) {
   joined_at_[worker] = now;
@@ -79,10 +72,7 @@ void StripeCopies::Remove(const Address& worker) {
   retiring_.erase(worker);
   if (const auto joined = joined_at_.extract(worker)) leaver_joined_at_ = joined.mapped();
   changed_.erase(worker);
-  speeds_.erase(worker);
-  stragglers_.erase(worker);
-  worst_backlogs_.erase(worker);
-  scored_.erase(worker);
+  worst_ends_.erase(worker);
   ++version_;
   needs_repair_ = true;
 }
@@ -103,13 +93,28 @@ void StripeCopies::Weigh(std::span<const float> loads) {
 }
 
 void StripeCopies::Group(std::span<const uint32_t> stripes) {
+  const double most_load = MostLoadOfCopy();
+  double shared = 0;
+  for (const double load : loads_) shared += load > most_load ? load : 0;
+  const double share = std::min(1.0, 1 / kFewestGroups + shared / std::reduce(loads_.begin(), loads_.end()));
+  const double most_stripes = std::round(share * layout_.stripes_per_worker());
   std::vector<uint32_t> group;
-  for (const uint32_t stripe : stripes) {
-    if (stripe - first_stripe_ < copies_.size()) group.push_back(stripe - first_stripe_);
-    if (group.size() < layout_.stripes_per_worker() / kFewestGroups) continue;
+  const auto close = [&] {
     for (const uint32_t index : group) groups_[index] = group;
     group.clear();
+  };
+  groups_.clear();
+  for (double sum = 0; const uint32_t stripe : stripes) {
+    const uint32_t index = stripe - first_stripe_;
+    if (index >= copies_.size() || loads_[index] > most_load) continue;
+    sum += loads_[index];
+    if (static_cast<double>(group.size()) >= most_stripes || sum > most_load) {
+      close();
+      sum = loads_[index];
+    }
+    group.push_back(index);
   }
+  close();
 }
 
 void StripeCopies::StartLoading(double now) {
@@ -117,7 +122,7 @@ void StripeCopies::StartLoading(double now) {
     for (Copy& copy : copies | std::views::values) copy.since = now;
   }
   is_loading_ = needs_repair_ = true;
-  std::ranges::fill(blocking_since_, now);
+  most_loaded_at_ = now;
 }
 
 void StripeCopies::NoteReady(const Address& worker, uint32_t stripe, double now) {
@@ -136,28 +141,8 @@ void StripeCopies::NoteReady(const Address& worker, uint32_t stripe, double now)
   needs_repair_ |= lacks_room_;
 }
 
-double StripeCopies::MeanSpeed() const {
-  const auto speeds = speeds_ | std::views::values;
-  return std::reduce(speeds.begin(), speeds.end()) / static_cast<double>(std::max<size_t>(speeds_.size(), 1));
-}
-
-void StripeCopies::NoteScored(const Address& worker, uint64_t pairs, double busy_seconds) {
-  auto& [pairs_before, seconds_before] = scored_.try_emplace(worker, pairs, busy_seconds).first->second;
-  if (busy_seconds - seconds_before < kSpeedWindowSeconds || pairs < pairs_before) return;
-  // The slowest may end no tile at all, since others take them over.
-  const double speed = static_cast<double>(1 + pairs - std::exchange(pairs_before, pairs)) /
-                       (busy_seconds - std::exchange(seconds_before, busy_seconds));
-  const double slow = 2 * speeds_.size() >= held_.size() ? kSlowShare * MeanSpeed() : 0;
-  if (speed < slow) {
-    needs_repair_ |= stragglers_.insert(worker).second;
-  } else {
-    stragglers_.erase(worker);
-  }
-  speeds_[worker] = speed;
-}
-
 void StripeCopies::Assign(const Address& worker, uint32_t index, double now) {
-  Copy copy{.since = now, .is_repair = placed_};
+  Copy copy{.since = now};
   for (const auto& [holder, other] : copies_[index]) {
     if (other.ready || holder == HomeOf(layout_, index)) copy.sources.push_back(holder);
   }
@@ -169,7 +154,6 @@ void StripeCopies::Assign(const Address& worker, uint32_t index, double now) {
   copy.sources.resize(std::min(copy.sources.size(), kMaxSources));
   copies_[index][worker] = std::move(copy);
   held_[worker].insert(index);
-  blocking_since_[index] = now;
   changed_.insert(worker);
   ++version_;
   reloads_ += placed_ ? 1 : 0;
@@ -189,36 +173,48 @@ bool StripeCopies::CameWithAHolder(const Address& worker, uint32_t index) const 
   });
 }
 
+double StripeCopies::MostLoadOfCopy() const {
+  const auto stripes = static_cast<double>(loads_.size());
+  const auto workers = static_cast<double>(std::max<size_t>(held_.size(), 1));
+  const double room = std::min(kMostCopiesOfMean * stripes, workers * layout_.max_stripes_per_worker());
+  const double sum = std::reduce(loads_.begin(), loads_.end());
+  for (double most = std::max(kMostShareOfWorker * sum / workers, kMostLoadOfMeanCopy * sum / stripes);;
+       most *= 1.05) {
+    double copies = 0;
+    for (const double load : loads_) copies += std::ceil(load / most);
+    if (copies <= std::max(room, stripes)) return most;
+  }
+}
+
 // The heaviest of the stripes with the fewest copies goes to the least busy of the workers with the fewest
-// stripes, until each has its share. A stripe with no copy also takes a worker's room for repairs, or a
-// spare's.
+// stripes, until each has its share. At first, all copies of hot stripes go before the rest, which then make
+// up for them. A stripe with no copy also takes a worker's room for repairs, or a spare's.
 void StripeCopies::Fill(double now, bool parts_cohorts) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
-  const double most_load = MostLoadOfCopy(loads_);
+  const double most_load = MostLoadOfCopy();
   const auto wanted = [&](uint32_t index) { return std::ceil(loads_[index] / most_load); };
   const auto is_short = [&](uint32_t index) {
-    const auto useful = std::ranges::count_if(copies_[index] | std::views::keys, [&](const Address& holder) {
-      return !stragglers_.contains(holder);
-    });
     // With one copy, claims could not move its work away from a slow holder.
-    return static_cast<double>(useful) < std::max<double>(wanted(index), std::min(2U, layout_.copies()));
+    return static_cast<double>(copies_[index].size()) <
+           std::max<double>(wanted(index), std::min(2U, layout_.copies()));
   };
   const uint32_t copies =
       std::clamp(layout_.copies(), 1U, are_lives_short_ ? kMostCopiesInShortLives : UINT32_MAX);
   // A fleet that has outgrown its plan would otherwise load many copies of each stripe, in every pass.
   const size_t share =
       std::min<size_t>(layout_.stripes_per_worker(), DivideUp(copies_.size() * copies, held_.size()));
-  const double mean_speed = MeanSpeed();
+  size_t all_wanted = 0;
+  for (uint32_t index = 0; index < copies_.size(); ++index) all_wanted += wanted(index);
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
     double load = 0;
     for (const uint32_t index : held) load += loads_[index] / wanted(index);
-    if (speeds_.contains(worker)) load *= mean_speed / speeds_.at(worker);
     return Taker(held.size(), load, Hash(worker, seed_ + held.size()), &worker);
   };
   const auto need = [&](uint32_t index) {
-    return std::tuple(copies_[index].size(), -loads_[index], Hash(index, seed_ + copies_[index].size()),
-                      index);
+    const size_t has = copies_[index].size();
+    const bool goes_first = !placed_ && wanted(index) > 1 && static_cast<double>(has) < wanted(index);
+    return std::tuple(!goes_first, has, -loads_[index], Hash(index, seed_ + has), index);
   };
   std::set<Taker> takers;
   for (const Address& worker : held_ | std::views::keys) takers.insert(taker(worker));
@@ -230,19 +226,19 @@ void StripeCopies::Fill(double now, bool parts_cohorts) {
     const auto best = std::ranges::find_if(takers, [&](const Taker& each) {
       const Address& worker = *std::get<const Address*>(each);
       if (parts_cohorts && CameWithAHolder(worker, index)) return false;
-      return is_lost ? MakeRoom(worker, kAnyLoad)
-                     : !copies_[index].contains(worker) && !stragglers_.contains(worker);
+      return is_lost ? MakeRoom(worker) : !copies_[index].contains(worker);
     });
     lacks_room_ = is_lost && best == takers.end();
     const size_t most = is_short(index) && !awaits_replacement_ ? layout_.max_stripes_per_worker() : share;
     if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
-    const size_t room = held_[worker].size() < share ? share : most;
+    const size_t room = std::min<size_t>(layout_.max_stripes_per_worker(),
+                                         share + (all_wanted > share * held_.size() ? 1 : 0));
     Assign(worker, index, now);
     for (const uint32_t other : groups_[index]) {
       // A repair is quickest if many workers share it.
-      if (placed_ || held_[worker].size() >= room || held_[worker].contains(other) || !is_short(other) ||
-          copies_[other].size() >= copies_[index].size())
+      if (placed_ || held_[worker].size() >= room || copies_[other].size() >= copies_[index].size() ||
+          held_[worker].contains(other) || !is_short(other))
         continue;
       needs.erase(need(other));
       Assign(worker, other, now);
@@ -253,94 +249,83 @@ void StripeCopies::Fill(double now, bool parts_cohorts) {
   }
 }
 
-std::pair<double, uint32_t> StripeCopies::LeastNeeded(const Address& worker,
-                                                      const std::set<Address>& ignored) const {
-  std::pair<double, uint32_t> least(INFINITY, 0);
-  for (const uint32_t index : held_.at(worker)) {
-    const auto others = std::ranges::count_if(copies_[index], [&](const auto& copy) {
-      return copy.first != worker && copy.second.ready && !ignored.contains(copy.first);
-    });
-    if (others > 0) least = std::min(least, {loads_[index] / static_cast<double>(others), index});
-  }
-  return least;
+bool StripeCopies::WasLate(const Address& worker, double end) const {
+  const auto worst = worst_ends_.find(worker);
+  return worst != worst_ends_.end() && 2 * worst->second > end;
 }
 
-bool StripeCopies::MakeRoom(const Address& worker, double most_load, const std::set<Address>& ignored) {
-  if (held_.at(worker).size() < layout_.max_stripes_per_worker()) return true;
-  const auto [load, index] = LeastNeeded(worker, ignored);
-  if (load > most_load) return false;
-  copies_[index].erase(worker);
-  held_.at(worker).erase(index);
+bool StripeCopies::MakeRoom(const Address& worker, double end) {
+  std::set<uint32_t>& held = held_.at(worker);
+  if (held.size() < layout_.max_stripes_per_worker()) return true;
+  std::pair<double, uint32_t> least(INFINITY, 0);
+  for (const uint32_t index : held) {
+    const auto others = std::ranges::count_if(copies_[index], [&](const auto& copy) {
+      return copy.first != worker && copy.second.ready && !WasLate(copy.first, end);
+    });
+    if (others > 0)
+      least = std::min(least, {loads_[index] / static_cast<double>(others), index});
+  }
+  if (std::isinf(least.first)) return false;
+  copies_[least.second].erase(worker);
+  held.erase(least.second);
   return true;
 }
 
-bool StripeCopies::AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens,
-                           const std::set<Address>* laggards) {
-  // Best is a worker with few stripes, and little to do for them.
-  std::vector<std::tuple<size_t, double, uint64_t, const Address*>> candidates;
-  for (const auto& [worker, burden] : burdens) {
-    const auto held = held_.find(worker);
-    if (held != held_.end() && !held->second.contains(index))
-      candidates.emplace_back(held->second.size(), burden, Hash(worker, seed_ + index), &worker);
-  }
-  std::ranges::sort(candidates);
-  const auto workers = candidates | std::views::elements<3>;
-  const double load = loads_[index] / static_cast<double>(copies_[index].size() + 1);
-  auto taker = std::ranges::find_if(workers, [&](const Address* worker) { return MakeRoom(*worker, load); });
-  if (taker == workers.end() && laggards != nullptr && !workers.empty()) {
-    taker = std::ranges::min_element(workers, {}, [&](const Address* worker) {
-      return laggards->contains(*worker) ? INFINITY : LeastNeeded(*worker, *laggards).first;
-    });
-    if (laggards->contains(**taker) || !MakeRoom(**taker, kAnyLoad, *laggards)) return false;
-  }
-  if (taker != workers.end()) Assign(**taker, index, now);
-  return taker != workers.end();
-}
-
-// Models how claims even out the work: in each round, a stripe's load shifts toward its less busy holders.
-std::map<Address, double> StripeCopies::Burdens() const {
-  std::map<Address, double> burdens;
-  struct Share {
-    double* burden;
-    double speed;
-    double load = 1;
-  };
-  std::vector<std::vector<Share>> shares(copies_.size());
-  const double mean_speed = MeanSpeed();
-  for (const auto& [worker, held] : held_) {
-    double* burden = &(burdens[worker] = 1);
-    const double speed = speeds_.contains(worker) ? speeds_.at(worker) / mean_speed : 1;
-    for (const uint32_t index : held) shares[index].push_back({burden, speed});
-  }
-  const double scale = static_cast<double>(held_.size()) / std::reduce(loads_.begin(), loads_.end());
-  for (int round = 0; round < kEveningRounds; ++round) {
-    for (uint32_t index = 0; index < shares.size(); ++index) {
-      double sum = 0;
-      for (auto& [burden, speed, load] : shares[index]) sum += load = load / (*burden + 1e-9) + 1e-12;
-      for (Share& share : shares[index]) share.load *= scale * loads_[index] / sum;
+const Address* StripeCopies::AddCopy(uint32_t index, double end, Terms& terms, double now,
+                                     const std::function<bool(double)>& pays) {
+  for (auto taker = terms.takers.begin(); taker != terms.takers.end() && terms.most_copies > 0; ++taker) {
+    const auto& [worker, held] = *held_.find(taker->second);
+    if (held.contains(index) || WasLate(worker, end)) continue;
+    if (!pays(taker->first + terms.cost)) break;
+    if (terms.is_relief ? !MakeRoom(worker, end) : held.size() >= layout_.max_stripes_per_worker()) continue;
+    terms.takers.erase(taker);
+    --terms.most_copies;
+    for (const auto& [holder, copy] : copies_[index]) {
+      if (terms.is_relief && !copy.is_relief) worst_ends_[holder] = std::max(worst_ends_[holder], end);
     }
-    for (double& burden : burdens | std::views::values) burden = 0;
-    for (const auto& [burden, speed, load] : shares | std::views::join) *burden += load / speed;
+    Assign(worker, index, now);
+    if (!terms.is_relief) return &worker;
+    Copy& copy = copies_[index].at(worker);
+    copy.is_relief = true;
+    // Giving the stripe would put its holders even further behind.
+    std::erase_if(copy.sources, [&](const Address& source) { return held_.contains(source); });
+    return &worker;
   }
-  return burdens;
+  return nullptr;
 }
 
-// Gives more copies to the heaviest stripe of each worker that has too much to do.
-bool StripeCopies::EaseBurdens(double now) {
-  const std::map<Address, double> burdens = Burdens();
-  std::map<uint32_t, double> excess;
+void StripeCopies::Ease(WorkLeft& left, std::vector<uint32_t> indices, Terms& terms, double now) {
+  std::map<uint32_t, std::pair<double, double>> ranks;
+  // Sums of the same seconds differ in their last bits.
+  for (const uint32_t index : indices)
+    ranks[index] = {static_cast<float>(left.EndOf(index)), left.SecondsOf(index)};
+  std::ranges::stable_sort(indices, std::greater(), [&](uint32_t index) { return ranks.at(index); });
+  for (const uint32_t index : indices) {
+    for (size_t more = copies_[index].size(); more > 0 && left.EndOf(index) > terms.late; --more) {
+      double start = 0;
+      const Address* taker = AddCopy(index, left.EndOf(index), terms, now, [&](double free_at) {
+        return left.GainOfCopy(index, start = free_at) > terms.least_gain;
+      });
+      if (taker == nullptr) break;
+      left.Delay(*taker, start - left.Of(*taker));
+      left.Add(*taker, index, left.SecondsOf(index));
+      left.EvenOut(index);
+    }
+  }
+}
+
+bool StripeCopies::EasePredictedLoads(double now) {
+  const double scale = static_cast<double>(held_.size()) / std::reduce(loads_.begin(), loads_.end());
+  WorkLeft left(copies_.size());
   for (const auto& [worker, held] : held_) {
-    if (burdens.at(worker) <= kTolerableBurden) continue;
-    const uint32_t heaviest = std::ranges::max(
-        held, {}, [&](uint32_t index) { return loads_[index] / static_cast<double>(copies_[index].size()); });
-    excess[heaviest] += burdens.at(worker) - 1;
+    for (const uint32_t index : held) left.Add(worker, index, scale * loads_[index]);
   }
-  bool added = false;
-  for (const auto& [index, workers] : excess) {
-    for (int more = static_cast<int>(std::ceil(workers)); more > 0 && AddCopy(index, now, burdens); --more)
-      added = true;
-  }
-  return added;
+  left.EvenOut();
+  Terms terms{.late = kTolerablePrediction, .least_gain = kLeastGain};
+  for (const Address& worker : held_ | std::views::keys) terms.takers.emplace(left.Of(worker), worker);
+  const uint64_t before = version_;
+  Ease(left, CountUpTo(copies_.size()), terms, now);
+  return version_ != before;
 }
 
 void StripeCopies::Repair(double now, bool is_churned) {
@@ -359,129 +344,105 @@ void StripeCopies::Repair(double now, bool is_churned) {
   FillHomes(now);
   if (is_churned) Fill(now, /*parts_cohorts=*/true);
   Fill(now, /*parts_cohorts=*/false);
-  for (int round = 0; round < kEasingRounds && !lacks_room_ && !awaits_replacement_ && EaseBurdens(now);)
+  for (int round = 0;
+       round < kEasingRounds && !lacks_room_ && !awaits_replacement_ && EasePredictedLoads(now);)
     ++round;
   placed_ = true;
 }
 
-void StripeCopies::NoteIdle(const std::set<Address>& idle, double now) {
-  if (!is_loading_ || 2 * idle.size() <= held_.size()) return void(std::ranges::fill(blocking_since_, now));
-  // A holder that is busy with a load does not hold up the stripes that it has. If it counted as doing so,
-  // each copy would cause several more. But one whose first load is late, and done elsewhere, is just slow.
-  std::set<Address> loading;
-  std::set<Address> overtaken;
-  const double patience = kLoadPatienceSeconds + 3 * load_seconds_;
-  for (uint32_t index = 0; index < copies_.size(); ++index) {
-    for (const auto& [holder, copy] : copies_[index]) {
-      if (copy.ready) continue;
-      loading.insert(holder);
-      if (!copy.is_repair && !copy.is_relief && now - copy.since > patience && IsReady(index))
-        overtaken.insert(holder);
-    }
-  }
-  are_many_loading_ = kFewLoading * loading.size() > held_.size();
-  const auto could_serve = [&](const auto& copy) {
-    return idle.contains(copy.first) ||
-           (copy.second.ready && loading.contains(copy.first) && !overtaken.contains(copy.first));
-  };
-  for (uint32_t index = 0; index < copies_.size(); ++index) {
-    if (std::ranges::any_of(copies_[index], could_serve)) blocking_since_[index] = now;
+double StripeCopies::LateLoadSeconds() const { return kLoadPatienceSeconds + 2 * relief_seconds_; }
+
+bool StripeCopies::IsDue(const Copy& copy, double now) const {
+  const double since = copy.is_relief ? copy.since : std::max(copy.since, most_loaded_at_);
+  return !copy.ready && now - since <= 2 * LateLoadSeconds();
+}
+
+// A load that has outlasted most others is taken to need as long again.
+void StripeCopies::RelieveLateLoads(Terms& terms, double now) {
+  for (const uint32_t stripe : Unready()) {
+    const uint32_t index = stripe - first_stripe_;
+    double since = most_loaded_at_;
+    for (const Copy& copy : copies_[index] | std::views::values) since = std::max(since, copy.since);
+    // Loads that are all late have a common cause.
+    const double patience = std::ldexp(LateLoadSeconds(), 2 * (static_cast<int>(copies_[index].size()) - 1));
+    AddCopy(index, now - since, terms, now, [&](double /*start*/) { return now - since > patience; });
   }
 }
 
-// The first loads last as long as the reading, so only the last few of them can be called late.
-bool StripeCopies::NeedsTime(uint32_t index, const Copy& copy, double now) const {
-  return !copy.ready && (copy.is_repair || are_many_loading_) &&
-         now - blocking_since_[index] < kLoadPatienceSeconds + 3 * load_seconds_;
-}
-
-std::multimap<double, uint32_t, std::greater<>> StripeCopies::Overdue(const std::map<Address, Waits>& waits,
-                                                                      double usual, double now) {
-  const double worth_a_load = kLoadPatienceSeconds + 2 * layout_.stripe_seconds();
-  const double tolerable = worth_a_load + 3 * usual;
-  // While a stripe is missing, the job waits for it, and other loads would only compete for the readers.
-  const bool is_whole = Ready();
-  Waits longest;
-  const auto note = [&](const Address& holder, uint32_t index, double wait) {
-    if (wait <= tolerable || index >= copies_.size() || !copies_[index].contains(holder)) return;
-    if (!is_whole && IsReady(index)) return;
-    worst_backlogs_[holder] = std::max(worst_backlogs_[holder], wait);
-    longest[index] = std::max(longest[index], wait);
-  };
-  for (const auto& [worker, own] : waits) {
-    for (const auto& [stripe, wait] : own) note(worker, stripe - first_stripe_, wait);
-  }
-  // A holder that only works off its queue is busy for all its stripes, so all would be loaded.
-  const auto blocks_for_long = [&](uint32_t index) {
-    const double excess = now - blocking_since_[index] - tolerable;
-    return excess > 0 &&
-           (excess > 2 * layout_.stripe_seconds() * (layout_.stripes_per_worker() - 1) || !IsReady(index));
+void StripeCopies::RelieveBacklogs(const Backlogs& backlogs, Terms& terms, double now) {
+  // The blocks to come will be like those that are open.
+  const double scale = 1 + backlogs.blocks_to_come;
+  WorkLeft left(copies_.size());
+  const auto seconds_at = [&](const Address& holder, uint32_t index) {
+    const auto& waits = backlogs.workers.at(holder).waits;
+    const auto wait = waits.find(first_stripe_ + index);
+    return wait != waits.end() ? scale * wait->second * static_cast<double>(copies_[index].size()) : 0;
   };
   for (uint32_t index = 0; index < copies_.size(); ++index) {
-    if (!blocks_for_long(index)) continue;
-    for (const auto& [holder, copy] : copies_[index]) note(holder, index, now - blocking_since_[index]);
-  }
-  std::erase_if(behind_since_, [&](const auto& behind) { return !longest.contains(behind.first); });
-  std::multimap<double, uint32_t, std::greater<>> overdue;
-  for (const auto& [index, wait] : longest) {
-    const double behind_for = now - behind_since_.try_emplace(index, now).first->second;
-    // Shared tiles are scored last, so they are the oldest whenever the queues drain.
-    const bool may_be_draining = copies_[index].size() > 1 && !blocks_for_long(index);
-    if (behind_for < std::max(relief_seconds_, may_be_draining ? 2 * worth_a_load : 0)) continue;
-    // Its latest copies need time to show what they do.
-    const auto is_new = [&](const Copy& copy) {
-      return copy.ready ? now - copy.since <= tolerable : NeedsTime(index, copy, now);
+    // A holder with nothing of the stripe to do will take from the others, and so will a copy that is coming.
+    const auto helps = [&](const auto& copy) {
+      return copy.second.ready ? seconds_at(copy.first, index) <= 0 : IsDue(copy.second, now);
     };
-    if (std::ranges::none_of(copies_[index] | std::views::values, is_new)) overdue.emplace(wait, index);
+    if (std::ranges::any_of(copies_[index], helps)) continue;
+    for (const auto& [holder, copy] : copies_[index]) {
+      if (copy.ready) left.Add(holder, index, seconds_at(holder, index));
+    }
   }
-  return overdue;
+  left.EvenOut();
+  std::vector<double> ends;
+  for (const Address& worker : held_ | std::views::keys) ends.push_back(left.Of(worker));
+  const auto usual = ends.begin() + (std::ssize(ends) - 1) / 2;
+  std::ranges::nth_element(ends, usual);
+  terms.late = kTolerableBacklog * *usual + kLoadPatienceSeconds + terms.cost;
+
+  std::vector<uint32_t> behind;
+  double end = 0;
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    if (left.EndOf(index) <= terms.late) {
+      behind_since_.erase(index);
+    } else if (now - behind_since_.try_emplace(index, now).first->second >= kLoadPatienceSeconds) {
+      behind.push_back(index);
+      end = std::max(end, left.EndOf(index));
+    }
+  }
+  terms.least_gain = std::max(kLoadPatienceSeconds, kLeastGain * end);
+  // A short queue leaves no time for more, unless the worker is idle for some of it.
+  for (const auto& [free_at, worker] : std::exchange(terms.takers, {})) {
+    const double busy = backlogs.workers.at(worker).is_idle ? kBusyShareOfIdle : 1;
+    terms.takers.emplace(std::max(left.Of(worker), free_at + busy * (end - end / scale)), worker);
+  }
+  Ease(left, std::move(behind), terms, now);
 }
 
-std::vector<uint32_t> StripeCopies::Relieve(const std::map<Address, Waits>& waits,
-                                            const std::set<Address>& idle, double now) {
-  NoteIdle(idle, now);
-  if (waits.empty()) return {};
-  std::map<Address, double> backlogs;
-  std::vector<double> seconds;
-  seconds.reserve(waits.size());
-  for (const auto& [worker, own] : waits)
-    seconds.push_back(backlogs[worker] = own.empty() ? 0 : std::ranges::max(own | std::views::values));
-  // The worst but for a quarter, all of whom may be slow.
-  const auto usual = seconds.end() - 1 - std::ssize(seconds) / 4;
-  std::ranges::nth_element(seconds, usual);
-  const auto worst_first = Overdue(waits, *usual, now);
-  if (worst_first.empty()) return {};
-
+std::vector<uint32_t> StripeCopies::Relieve(const Backlogs& backlogs, double now) {
+  if (!is_loading_ || held_.empty()) return {};
   // Loads slow their sources and takers, so many at once would make as many new backlogs.
-  auto room = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker());
+  Terms terms{
+      .cost = relief_seconds_,
+      .most_copies = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker()),
+      .is_relief = true};
+  for (const auto& [worker, held] : held_) {
+    bool loads = false;
+    for (const uint32_t index : held) {
+      const Copy& copy = copies_[index].at(worker);
+      loads |= !copy.ready;
+      terms.most_copies -= copy.is_relief && IsDue(copy, now) ? 1 : 0;
+    }
+    const auto waits = backlogs.workers.at(worker).waits | std::views::values;
+    if (!loads) terms.takers.emplace(std::reduce(waits.begin(), waits.end()), worker);
+  }
+  if (backlogs.awaits_store || 2 * terms.takers.size() < held_.size()) most_loaded_at_ = now;
+
+  std::vector<size_t> before(copies_.size());
+  std::ranges::transform(copies_, before.begin(), std::ranges::size);
+  // While a stripe is missing, the job waits for it, and other loads would only compete for the readers.
+  if (!Ready()) behind_since_.clear();
+  Ready() ? RelieveBacklogs(backlogs, terms, now) : RelieveLateLoads(terms, now);
+  std::vector<uint32_t> copied;
   for (uint32_t index = 0; index < copies_.size(); ++index) {
-    for (const auto& [holder, copy] : copies_[index])
-      room -= copy.is_repair && NeedsTime(index, copy, now) ? 1 : 0;
+    if (copies_[index].size() > before[index]) copied.push_back(first_stripe_ + index);
   }
-  std::erase_if(backlogs, [&](const auto& taker) {
-    return 2 * idle.size() > held_.size() ? !idle.contains(taker.first) : taker.second > *usual;
-  });
-  std::set<uint32_t> copied;
-  for (const auto& [wait, index] : worst_first) {
-    // Those that were about as far behind keep their help, or two would pass one spare place to and fro.
-    std::set<Address> laggards;
-    for (const auto& [worker, worst] : worst_backlogs_) {
-      if (2 * worst > wait) laggards.insert(worker);
-    }
-    const std::map<Address, Copy> late = copies_[index];
-    while (room > 0 && copies_[index].size() < 2 * late.size() && AddCopy(index, now, backlogs, &laggards))
-      --room;
-    if (copies_[index].size() == late.size()) break;
-    copied.insert(first_stripe_ + index);
-    for (auto& [holder, copy] : copies_[index]) {
-      copy.is_relief = !late.contains(holder);
-      // Giving a stripe would put a holder even further behind.
-      std::erase_if(copy.sources, [&](const Address& source) {
-        return late.contains(source) && !backlogs.contains(source);
-      });
-    }
-  }
-  return {copied.begin(), copied.end()};
+  return copied;
 }
 
 void StripeCopies::FillOrders(const Address& worker, Orders& orders) const {

@@ -1,7 +1,11 @@
 // Which workers hold which stripes of one pass.
+//
+// Each stripe first gets the copies that its predicted load calls for. Beyond those there is one rule: a
+// stripe whose holders will be done late gets another copy, if it then ends sooner. See Ease.
 #pragma once
 
 #include <cmath>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -9,7 +13,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/runtime.h"
+#include "cluster/coordinator/work_left.h"
 
 namespace nearjoin {
 
@@ -23,16 +27,8 @@ class StripeCopies {
   // The worker goes on serving its ready stripes, but others get copies as if it were gone.
   void Retire(const Address& worker);
   void NoteReady(const Address& worker, uint32_t stripe, double now);
-  // Repairs give slow workers less to do. The stripes of one that falls far behind get copies as if it were
-  // lost.
-  void NoteScored(const Address& worker, uint64_t pairs, double busy_seconds);
-  // The pairs of one step cost more than those of another.
-  void ForgetSpeeds() {
-    scored_.clear();
-    speeds_.clear();
-    stragglers_.clear();
-  }
   // Neighbours in this order are placed together, since a query is sent once to a holder of several stripes.
+  // Call it after Weigh.
   void Group(std::span<const uint32_t> stripes);
   // Call this once holders can begin to load.
   void StartLoading(double now);
@@ -43,12 +39,17 @@ class StripeCopies {
   // they get different stripes if they can. If loading takes half of their lives, they get fewer.
   void Repair(double now, bool is_churned = false);
 
-  // Takes each worker's Heartbeat::waits. A stripe is also waited for while most workers are idle, and none
-  // of its holders. If that lasts far longer than is usual, it gets twice its copies, if need be in the place
-  // of those that are least needed. Returns those stripes.
-  using Waits = std::map<uint32_t, double>;
-  std::vector<uint32_t> Relieve(const std::map<Address, Waits>& waits, const std::set<Address>& idle,
-                                double now);
+  struct Backlogs {
+    struct OfWorker {
+      std::map<uint32_t, double> waits;  // As in Heartbeat.
+      bool is_idle = false;
+    };
+    std::map<Address, OfWorker> workers;
+    double blocks_to_come = 0;  // For each that is open.
+    bool awaits_store = false;  // No load is late meanwhile.
+  };
+  // Applies the rule to the work that is really left. Returns the stripes that got copies.
+  std::vector<uint32_t> Relieve(const Backlogs& backlogs, double now);
 
   void FillOrders(const Address& worker, Orders& orders) const;
   // The workers that have gained or dropped a copy since the last call.
@@ -71,35 +72,41 @@ class StripeCopies {
   struct Copy {
     double since = 0;  // When it was assigned, or became ready.
     bool ready = false;
-    bool is_repair = false;  // Made after the first placement.
     bool is_relief = false;
     std::vector<Address> sources;
+  };
+
+  // All are times from now, or loads.
+  struct Terms {
+    double late = 0;  // An earlier end needs no copy.
+    double cost = 0;  // Of a copy, for its taker.
+    double least_gain = 0;
+    std::set<std::pair<double, Address>> takers;  // By when each is free. Each loads one copy at a time.
+    int64_t most_copies = INT64_MAX;
+    bool is_relief = false;  // Otherwise the work is only predicted, and no other copy gives way.
   };
 
   bool IsReady(uint32_t index) const;
   void Assign(const Address& worker, uint32_t index, double now);
   void FillHomes(double now);
   bool CameWithAHolder(const Address& worker, uint32_t index) const;
+  double MostLoadOfCopy() const;
   void Fill(double now, bool parts_cohorts);
-  // On one of the workers that `burdens` names. Given the `laggards`, it may leave another stripe with just
-  // one copy, if neither worker is among them.
-  bool AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens,
-               const std::set<Address>* laggards = nullptr);
-  // Of the worker's stripes, the one whose other ready copies would have the least load without it, and that
-  // load. The copies of the `ignored` holders do not count.
-  std::pair<double, uint32_t> LeastNeeded(const Address& worker, const std::set<Address>& ignored) const;
-  // Makes room for one more stripe, if need be by dropping that one.
-  bool MakeRoom(const Address& worker, double most_load, const std::set<Address>& ignored = {});
-  // The time that each worker needs for its work, as a multiple of the mean, once claims have evened it out.
-  std::map<Address, double> Burdens() const;
-  void NoteIdle(const std::set<Address>& idle, double now);
-  // It is loading, and not yet late.
-  bool NeedsTime(uint32_t index, const Copy& copy, double now) const;
-  // The stripes that need relief, by their longest wait.
-  std::multimap<double, uint32_t, std::greater<>> Overdue(const std::map<Address, Waits>& waits, double usual,
-                                                          double now);
-  double MeanSpeed() const;
-  bool EaseBurdens(double now);
+  // It has been relieved of about so many seconds, or more. It then takes no such work, and keeps its help.
+  bool WasLate(const Address& worker, double end) const;
+  // Makes room for a stripe with that end, if need be by dropping the least needed of those that another worker has ready.
+  bool MakeRoom(const Address& worker, double end = INFINITY);
+  // Gives the stripe a copy on the first taker that has room, and returns that one.
+  const Address* AddCopy(uint32_t index, double end, Terms& terms, double now,
+                         const std::function<bool(double start)>& pays);
+  // The rule. The stripes that end last go first, and each may get twice its copies.
+  void Ease(WorkLeft& left, std::vector<uint32_t> indices, Terms& terms, double now);
+  bool EasePredictedLoads(double now);
+  double LateLoadSeconds() const;
+  // It is loading, and not yet given up.
+  bool IsDue(const Copy& copy, double now) const;
+  void RelieveLateLoads(Terms& terms, double now);
+  void RelieveBacklogs(const Backlogs& backlogs, Terms& terms, double now);
 
   Layout layout_;
   uint32_t pass_;
@@ -110,11 +117,8 @@ class StripeCopies {
   std::map<uint32_t, std::vector<uint32_t>> groups_;  // Of each index.
   std::map<Address, std::set<uint32_t>> held_;
   std::map<Address, std::set<uint32_t>> retiring_;
-  std::map<Address, std::pair<uint64_t, double>> scored_;  // When each speed was last measured.
-  std::map<Address, double> speeds_;
-  std::set<Address> stragglers_;              // Far slower than the mean, when they were last measured.
-  std::map<Address, double> worst_backlogs_;  // Of those that have been far behind.
-  std::map<uint32_t, double> behind_since_;   // By index.
+  std::map<Address, double> worst_ends_;
+  std::map<uint32_t, double> behind_since_;  // By index.
   std::set<Address> changed_;
   uint64_t version_ = 0;
   uint64_t copies_built_ = 0;
@@ -131,11 +135,9 @@ class StripeCopies {
   double leaver_joined_at_ = -INFINITY;  // Of the worker that left last.
   bool are_lives_short_ = false;
   uint32_t reloads_ = 0;
-  std::vector<double> blocking_since_;  // By index.
-  double load_seconds_;                 // Of recent copies.
-  double relief_seconds_ =
-      0;  // Likewise. A stripe must be behind for as long, or its copy would come too late.
-  bool are_many_loading_ = false;
+  double load_seconds_;        // Of recent copies.
+  double relief_seconds_;      // Of those that relieved a holder. The first ones last as long as the reading.
+  double most_loaded_at_ = 0;  // When most workers last had a stripe to load, or the store held them up.
 };
 
 }  // namespace nearjoin

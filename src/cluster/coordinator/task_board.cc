@@ -125,8 +125,9 @@ void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& p
       std::erase(keepers, worker);
     } else {
       ++copies_[{task.step, worker}];
-      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);
       keepers.push_back(worker);
+      if (to_move_.erase(task) > 0) std::swap(keepers.front(), keepers.back());
+      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[keepers.back()].insert(task);
     }
     if (!keepers.empty()) {
       spares_of_[keepers.front()].erase(task);
@@ -199,6 +200,11 @@ void TaskBoard::Reopen(TaskId task, size_t workers) {
   const bool was_done = leases_[task.step].done();
   leases_[task.step].Open(task.index, workers);
   if (was_done) Refresh();
+}
+
+void TaskBoard::Move(TaskId task) {
+  to_move_.insert(task);
+  Reopen(task);
 }
 
 uint32_t TaskBoard::Revoke(TaskId task) {

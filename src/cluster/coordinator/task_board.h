@@ -39,6 +39,7 @@ class TaskBoard {
   uint32_t repeats() const;
 
   Leases& LeasesOf(uint32_t step) { return leases_[step]; }
+  const Leases& LeasesOf(uint32_t step) const { return leases_[step]; }
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
   const std::vector<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
@@ -59,6 +60,8 @@ class TaskBoard {
   // If this makes a stored product's task run again, it returns how often that has been missing. Otherwise 0.
   uint32_t NoteWant(const Want& want, double now);
   void Reopen(TaskId task, size_t workers = 1);
+  // The task is done again, and whoever then has its product takes over from the present keeper.
+  void Move(TaskId task);
   // What the receipt reports is not in the store. Returns how often that has been so.
   uint32_t Revoke(TaskId task);
 
@@ -83,6 +86,7 @@ class TaskBoard {
   std::unordered_map<Address, std::set<TaskId>> spares_of_;
   std::map<std::pair<uint32_t, Address>, uint32_t> copies_;  // By step and keeper.
   std::set<TaskId> moved_;
+  std::set<TaskId> to_move_;
   std::map<uint32_t, std::set<uint32_t>> perhaps_lost_;  // By step: closed tasks that may have no keeper.
   std::map<TaskId, double> stored_at_;
   std::map<TaskId, uint32_t> times_missing_;

@@ -1,13 +1,14 @@
 #include "cluster/coordinator/task_homes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/timeouts.h"
 
 namespace nearjoin {
 
-TaskHomes::TaskHomes(const Step& step) : step_(step) {
-  for (const Step::Home& home : step.homes()) {
+TaskHomes::TaskHomes(Step step) : step_(std::move(step)) {
+  for (const Step::Home& home : step_.homes()) {
     homes_[home.worker()] = &home;
     most_tasks_ = std::max(most_tasks_, home.tasks_size());
   }

@@ -11,8 +11,8 @@ namespace nearjoin {
 
 class TaskHomes {
  public:
-  // The step outlives it.
-  explicit TaskHomes(const Step& step);
+  explicit TaskHomes(Step step);
+  TaskHomes(const TaskHomes&) = delete;
 
   // Gives the worker a task of its own, or else one of a home that cannot work.
   bool Grant(const Address& worker, Leases& leases, double now,
@@ -21,7 +21,7 @@ class TaskHomes {
   bool AreKept(const Leases& leases, double now) const;
 
  private:
-  const Step& step_;
+  const Step step_;
   std::unordered_map<Address, const Step::Home*> homes_;
   int most_tasks_ = 0;
   std::optional<double> began_;

@@ -19,8 +19,10 @@ constexpr double kRestSeconds = 0.5;
 constexpr double kLeastRoom = 1.0 / 64;
 // Claims keep the queue full, so small tiles that come unasked get this much room besides.
 constexpr double kUnaskedRoom = 2;
-constexpr double kRememberedPace = 0.8;  // After each tile. Visitors cost far less than queries at home.
-constexpr double kTrustedWaits = 3;      // A queue's forecast counts up to so many times its age.
+constexpr double kRememberedPace = 0.8;   // After each tile.
+constexpr double kShareOfVisitor = 0.25;  // Of the cost of a query at home, until one is measured.
+constexpr double kLeastSeconds = 1e-4;    // Of a tile.
+constexpr double kTrustedWaits = 3;       // A queue's forecast counts up to so many times its age.
 constexpr double kTidySeconds = 1;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
@@ -181,14 +183,29 @@ bool Holder::TakesTiles() const {
          std::ranges::none_of(loaders_ | std::views::values, &Loader::is_building);
 }
 
-std::map<uint32_t, double> Holder::SecondsOfLines() const {
-  std::map<uint32_t, double> seconds;
-  for (const auto& [key, line] : elevator_.lines()) {
-    if (key.second != TileKey::SPARE && StripeAt(key.first))
-      seconds[key.first] +=
-          static_cast<double>(line.queries) * ridden_seconds_ / std::max(1.0, ridden_queries_);
-  }
-  return seconds;
+// Tiles differ a hundredfold, so the sum counts only as far as the age of the oldest bears it out.
+std::map<uint32_t, double> Holder::SecondsOfTiles() const {
+  const double now = context_.runtime.Now();
+  std::map<uint32_t, double> left;
+  double all = 0;
+  double since = now;
+  const auto add = [&](const Ticket& first, double queries) {
+    if (first.standing == TileKey::SPARE || !StripeAt(first.stripe)) return;
+    const bool is_home = first.standing == TileKey::HOME;
+    const double pace =
+        paces_[is_home].Or(is_home ? paces_[false].Or(0) : kShareOfVisitor * paces_[true].Or(0));
+    // The other holder counts an offer too.
+    const double seconds = (kLeastSeconds + queries * pace) * (first.is_shared && !first.is_parked ? 0.5 : 1);
+    left[first.stripe] += seconds;
+    all += seconds;
+    if (first.standing != TileKey::FLOORLESS) since = std::min(since, std::max(first.offered_at, built_at_));
+  };
+  for (const Ticket& offer : offers_) add(offer, offer.queries);
+  for (const auto& [key, line] : elevator_.lines())
+    add(*line.tickets.begin(), static_cast<double>(line.queries));
+  const double trusted = std::min(kTrustedWaits * (now - since), all + now - idle_since_);
+  for (double& seconds : left | std::views::values) seconds *= trusted / all;
+  return left;
 }
 
 void Holder::ClaimMore() {
@@ -391,10 +408,9 @@ void Holder::CountSeconds(const Search& search, Outcome& outcome, double seconds
   uint64_t queries = 0;
   for (const Ticket& ticket : search.tickets) queries += ticket.queries;
   if (ShareOfFullTile(context_.layout(), queries) > 0.5) laps_.Add(seconds);
-  if (search.tickets.front().rides) {
-    ridden_seconds_ = kRememberedPace * ridden_seconds_ + seconds;
-    ridden_queries_ = kRememberedPace * ridden_queries_ + static_cast<double>(queries);
-  }
+  Pace& pace = paces_[search.tickets.front().standing == TileKey::HOME];
+  pace = {kRememberedPace * pace.seconds + seconds,
+          kRememberedPace * pace.queries + static_cast<double>(queries)};
   context_.CountReads(outcome.fetched);
   for (auto ticket = search.tickets.begin(); TileResult& result : outcome.results) {
     context_.counters.set_pairs(context_.counters.pairs() + result.pairs());
@@ -472,21 +488,8 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
-  const double now = context_.runtime.Now();
-  const auto report = [&](const Ticket& ticket, double seconds) {
-    if (seconds <= 1 || !StripeAt(ticket.stripe)) return;
-    float& longest = (*heartbeat.mutable_waits())[ticket.stripe];
-    longest = std::max(longest, static_cast<float>(seconds));
-  };
-  const auto waited = [&](const Ticket& ticket) { return now - std::max(ticket.offered_at, built_at_); };
-  for (const Ticket& offer : offers_) report(offer, waited(offer));
-  // Tiles wait long for a sound elevator too. What tells a slow one is the work that it has left.
-  double left = now - idle_since_;
-  for (const auto& [stripe, seconds] : SecondsOfLines()) left += seconds;
-  for (const auto& [key, line] : elevator_.lines()) {
-    const Ticket& first = *line.tickets.begin();
-    if (first.standing < TileKey::FLOORLESS) report(first, std::min(kTrustedWaits * waited(first), left));
-  }
+  for (const auto& [stripe, seconds] : SecondsOfTiles())
+    (*heartbeat.mutable_waits())[stripe] = static_cast<float>(seconds);
   heartbeat.set_underused(idle_share_ > kUnderusedShare);
 }
 

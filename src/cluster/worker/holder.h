@@ -7,6 +7,7 @@
 // A ticket is in one place at a time: among the offers, in the elevator's lines, claimed, or running.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <set>
@@ -62,6 +63,14 @@ class Holder : public Duty {
     Counters fetched;
   };
 
+  // Of the latest tiles.
+  struct Pace {
+    double Or(double guess) const { return queries > 0 ? seconds / queries : guess; }
+
+    double seconds = 0;
+    double queries = 0;
+  };
+
   // Null unless it is ready.
   std::shared_ptr<const StripeLog> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
@@ -70,8 +79,8 @@ class Holder : public Duty {
   double ShareOutRoom(std::span<Ticket> parcel) const;
   double RoomLeft() const;
   bool TakesTiles() const;
-  // For each stripe that is ready: how long the tiles in the elevator's lines would take, at the latest pace.
-  std::map<uint32_t, double> SecondsOfLines() const;
+  // For each stripe that is ready: how long the tiles that wait would take, at the latest pace.
+  std::map<uint32_t, double> SecondsOfTiles() const;
   void Queue(Ticket ticket);
   // Unless it is running.
   void Forget(const Ticket& ticket);
@@ -129,9 +138,8 @@ class Holder : public Duty {
   double tidied_at_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;
-  double ridden_seconds_ = 0;  // Of the latest tiles that waited for the elevator.
-  double ridden_queries_ = 0;
-  double idle_share_ = 0;  // A moving average over ticks.
+  std::array<Pace, 2> paces_;  // Of visitors, and at home.
+  double idle_share_ = 0;      // A moving average over ticks.
   Scope scope_{context_.runtime};
 };
 

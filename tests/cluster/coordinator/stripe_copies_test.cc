@@ -55,21 +55,34 @@ std::vector<Address> AddWorkers(StripeCopies& placement, uint32_t count,
   return workers;
 }
 
-// All of a worker's stripes wait alike.
-std::vector<uint32_t> Relieve(StripeCopies& placement, const std::map<Address, double>& backlogs,
-                              double now) {
-  std::map<Address, StripeCopies::Waits> waits;
-  for (const auto& [worker, seconds] : backlogs) {
-    for (const uint32_t stripe : StripesOf(placement, worker)) waits[worker][stripe] = seconds;
+using Backlogs = StripeCopies::Backlogs;
+
+// Each worker's seconds are shared equally by its stripes.
+Backlogs BacklogsOf(const StripeCopies& placement, const std::map<Address, double>& seconds) {
+  Backlogs backlogs;
+  for (const auto& [worker, own] : seconds) {
+    const std::vector<uint32_t> stripes = StripesOf(placement, worker);
+    backlogs.workers[worker].is_idle = own == 0;
+    for (const uint32_t stripe : stripes) backlogs.workers[worker].waits[stripe] = own / stripes.size();
   }
-  return placement.Relieve(waits, {}, now);
+  return backlogs;
 }
 
-// No tile waits for a claim.
-std::vector<uint32_t> RelieveAmongIdle(StripeCopies& placement, const std::set<Address>& idle, double now) {
-  std::map<Address, StripeCopies::Waits> waits;
-  for (const Address& worker : idle) waits[worker];
-  return placement.Relieve(waits, idle, now);
+// After the backlogs have lasted for a few seconds.
+std::vector<uint32_t> Relieve(StripeCopies& placement, const Backlogs& backlogs, double now) {
+  std::vector<uint32_t> copied = placement.Relieve(backlogs, now - 3);
+  std::ranges::copy(placement.Relieve(backlogs, now), std::back_inserter(copied));
+  return copied;
+}
+
+std::vector<uint32_t> Relieve(StripeCopies& placement, const std::map<Address, double>& seconds, double now) {
+  return Relieve(placement, BacklogsOf(placement, seconds), now);
+}
+
+std::map<Address, double> Alike(const std::vector<Address>& workers, double seconds) {
+  std::map<Address, double> all;
+  for (const Address& worker : workers) all[worker] = seconds;
+  return all;
 }
 
 void FinishLoads(StripeCopies& placement, double now) {
@@ -225,55 +238,14 @@ TEST(StripeCopies, ThousandsOfUnequalStripesGiveEqualLoads) {
 }
 
 TEST(StripeCopies, HeavyStripesGetCopiesFromTheStartButOnlyAThirdMoreInAll) {
-  std::vector<float> loads(600, 1);
-  std::fill_n(loads.begin(), 50, 30);
-  StripeCopies placement(LayoutOf(loads.size(), 6, 12), 0, 1);
-  AddWorkers(placement, 100, loads);
+  std::vector<float> loads(150, 1);
+  std::fill_n(loads.begin(), 5, 1000);
+  StripeCopies placement(LayoutOf(loads.size(), 3, 4), 0, 1);
+  AddWorkers(placement, 50, loads);
   const std::vector<size_t> copies = Copies(placement);
-  EXPECT_THAT(std::span(copies).first(50), Each(5));
-  EXPECT_THAT(std::span(copies).subspan(50), Each(1));
+  EXPECT_THAT(std::span(copies).first(5), Each(11));
+  EXPECT_THAT(std::span(copies).subspan(5), Each(1));
   EXPECT_EQ(placement.reloads(), 0);
-}
-
-TEST(StripeCopies, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
-  StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
-  const std::vector<Address> workers = AddWorkers(placement, 4);
-  const auto copies_after = [&](uint64_t window, uint64_t pairs_of_last) {
-    for (const Address& worker : workers)
-      placement.NoteScored(worker, worker == workers.back() ? pairs_of_last : 100 * window,
-                           10.0 * static_cast<double>(window));
-    placement.Repair(0);
-    return Copies(placement)[StripesOf(placement, workers.back()).at(0)];
-  };
-  EXPECT_EQ(copies_after(0, 0), 1);
-  EXPECT_EQ(copies_after(1, 50), 1);
-  EXPECT_GT(copies_after(2, 60), 1);
-}
-
-TEST(StripeCopies, TheCopiesOfAStragglerDoNotCountAmongThoseThatWerePlanned) {
-  Layout layout = LayoutOf(32, 2, 3);
-  layout.set_copies(2);
-  StripeCopies placement(layout, 0, 1);
-  const std::vector<Address> workers = AddWorkers(placement, 32);
-  for (const uint64_t window : {0, 1}) {
-    for (const Address& worker : workers)
-      placement.NoteScored(worker, window * (worker == workers.back() ? 10 : 100),
-                           10.0 * static_cast<double>(window));
-  }
-  placement.Repair(1);
-  for (const uint32_t stripe : StripesOf(placement, workers.back())) EXPECT_EQ(Copies(placement)[stripe], 3);
-  EXPECT_EQ(placement.reloads(), 2);
-}
-
-TEST(StripeCopies, AWorkerThatIsBusyButEndsNoTileIsAStraggler) {
-  StripeCopies placement(LayoutOf(8, 1, 2), 0, 1);
-  const std::vector<Address> workers = AddWorkers(placement, 8);
-  for (const uint32_t window : {0, 1}) {
-    for (const Address& worker : workers)
-      placement.NoteScored(worker, worker == workers.back() ? 0 : 100 * window, 10.0 * window);
-  }
-  placement.Repair(1);
-  EXPECT_GT(Copies(placement)[StripesOf(placement, workers.back()).at(0)], 1);
 }
 
 TEST(StripeCopies, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
@@ -285,168 +257,170 @@ TEST(StripeCopies, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
   EXPECT_THAT(Copies(placement), Each(testing::Ge(2)));
 }
 
-TEST(StripeCopies, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
-  StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
-  placement.Add("full", Holding({0, 1}), 0);
-  placement.Add("slow", Holding({2}), 0);
-  placement.Add("roomy", Holding({3}), 0);
-  placement.StartLoading(0);
-  EXPECT_THAT(RelieveAmongIdle(placement, {"roomy"}, 100), IsEmpty());
-  EXPECT_THAT(RelieveAmongIdle(placement, {"full", "roomy"}, 101), IsEmpty());
-  EXPECT_THAT(RelieveAmongIdle(placement, {"full", "roomy"}, 110), ElementsAre(2));
-  EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
+// Eight workers with two lone stripes each, which take 5 s to load.
+class EightHolders : public testing::Test {
+ protected:
+  static Layout Timed() {
+    Layout layout = LayoutOf(16, 2, 4);
+    layout.set_stripe_seconds(5);
+    return layout;
+  }
+
+  StripeCopies placement_{Timed(), 0, 1};
+  std::vector<Address> workers_ = AddWorkers(placement_, 8);
+  std::map<Address, double> seconds_ = Alike(workers_, 0);
+};
+
+TEST_F(EightHolders, TheStripesOfOneThatIsFarBehindGetCopiesWhileAllAreBusy) {
+  FinishLoads(placement_, 0);
+  seconds_ = Alike(workers_, 40);
+  seconds_["w3"] = 55;
+  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
+  seconds_["w3"] = 400;
+  EXPECT_THAT(placement_.Relieve(BacklogsOf(placement_, seconds_), 101), IsEmpty()) << "it may be a moment's";
+  const Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  EXPECT_EQ(placement_.Relieve(backlogs, 104), StripesOf(placement_, "w3"));
+  EXPECT_THAT(Relieve(placement_, backlogs, 115), IsEmpty()) << "the copies are coming";
+  FinishLoads(placement_, 116);
+  EXPECT_THAT(Relieve(placement_, backlogs, 130), IsEmpty()) << "their takers are not behind";
 }
 
-TEST(StripeCopies, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
-  StripeCopies placement(LayoutOf(5, 1, 3), 0, 1);
-  for (uint32_t stripe = 0; stripe < 5; ++stripe)
-    placement.Add(std::format("w{}", stripe), Holding({stripe}), 0);
-  placement.StartLoading(0);
-  std::set<Address> idle{"w1", "w2", "w3", "w4"};
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 100), ElementsAre(0));
-  const std::vector<Address> holders = placement.Holders().at(0);
-  for (const Address& holder : holders) idle.erase(holder);
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 200), Each(0));
+TEST_F(EightHolders, OneThatIsThroughBeforeACopyWouldBeGetsNoneThoughAllOthersAreIdle) {
+  FinishLoads(placement_, 0);
+  seconds_["w3"] = 10;
+  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
+  seconds_["w3"] = 16;
+  const std::vector<uint32_t> copied = Relieve(placement_, seconds_, 110);
+  ASSERT_THAT(copied, testing::SizeIs(1));
+  Orders orders;
+  for (const Address& worker : workers_) placement_.FillOrders(worker, orders);
+  for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
 }
 
-TEST(StripeCopies, ALateLoadThatAReliefHasOvertakenExcusesNoOtherStripe) {
-  StripeCopies placement(LayoutOf(10, 2, 4), 0, 1);
-  std::vector<Address> workers = AddWorkers(placement, 5);
-  const Address stuck = workers.back();
-  workers.pop_back();
-  const std::vector<uint32_t> held = StripesOf(placement, stuck);
-  const std::set<Address> idle(workers.begin(), workers.end());
-  const auto finish_the_others = [&](double now) {
-    for (const Address& worker : workers) {
-      for (const uint32_t stripe : StripesOf(placement, worker)) placement.NoteReady(worker, stripe, now);
+TEST_F(EightHolders, AShortQueueCountsForAllTheBlocksToComeButOnlyIdleWorkersHaveTimeForThose) {
+  FinishLoads(placement_, 0);
+  seconds_ = Alike(workers_, 0.1);
+  seconds_["w3"] = 2;
+  Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  backlogs.blocks_to_come = 100;
+  EXPECT_THAT(Relieve(placement_, backlogs, 100), IsEmpty());
+  backlogs.workers["w5"].is_idle = true;
+  EXPECT_THAT(Relieve(placement_, backlogs, 110), testing::SizeIs(1));
+  EXPECT_THAT(StripesOf(placement_, "w5"), testing::SizeIs(3));
+}
+
+TEST_F(EightHolders, ALoadIsLateOnceItHasOutlastedMostOthersAndTheReading) {
+  const std::vector<uint32_t> stuck = StripesOf(placement_, "w3");
+  EXPECT_THAT(Relieve(placement_, seconds_, 200), IsEmpty());
+  for (const Address& worker : workers_) {
+    for (const uint32_t stripe : StripesOf(placement_, worker)) {
+      if (stripe != stuck.at(1)) placement_.NoteReady(worker, stripe, 200);
     }
-  };
-  finish_the_others(1);
-  placement.NoteReady(stuck, held.at(0), 1);
-  ASSERT_THAT(RelieveAmongIdle(placement, idle, 20), ElementsAre(held.at(1)));
-  finish_the_others(21);
-  RelieveAmongIdle(placement, idle, 40);
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 45), ElementsAre(held.at(0)));
+  }
+  Backlogs reading = BacklogsOf(placement_, seconds_);
+  reading.awaits_store = true;
+  EXPECT_THAT(Relieve(placement_, reading, 300), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, seconds_, 310), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, seconds_, 315), ElementsAre(stuck.at(1)));
+  EXPECT_THAT(Relieve(placement_, seconds_, 340), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, seconds_, 400), ElementsAre(stuck.at(1)));
 }
 
-TEST(StripeCopies, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
-  StripeCopies placement(LayoutOf(32, 1, 2), 0, 1);
-  const std::vector<Address> workers = AddWorkers(placement, 32);
-  const std::set<Address> idle(workers.begin() + 1, workers.end());
-  EXPECT_THAT(RelieveAmongIdle(placement, {}, 200), IsEmpty());
-  for (const Address& worker : idle) placement.NoteReady(worker, StripesOf(placement, worker).at(0), 200);
-  EXPECT_EQ(RelieveAmongIdle(placement, idle, 210), StripesOf(placement, workers.front()));
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 220), IsEmpty());
+TEST_F(EightHolders, ACopyThatNeverLoadsIsGivenUp) {
+  FinishLoads(placement_, 0);
+  seconds_["w3"] = 400;
+  const Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  EXPECT_EQ(Relieve(placement_, backlogs, 100), StripesOf(placement_, "w3"));
+  EXPECT_EQ(Relieve(placement_, backlogs, 200), StripesOf(placement_, "w3"));
 }
 
-TEST(StripeCopies, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreBusy) {
-  StripeCopies placement(LayoutOf(16, 2, 3), 0, 1);
-  std::map<Address, double> backlogs;
-  for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = 10;
-  backlogs["w3"] = 25;
-  EXPECT_THAT(Relieve(placement, backlogs, 100), IsEmpty());
-  backlogs["w3"] = 40;
-  EXPECT_EQ(Relieve(placement, backlogs, 115), StripesOf(placement, "w3"));
-  EXPECT_THAT(Relieve(placement, backlogs, 130), IsEmpty());
+TEST_F(EightHolders, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
+  FinishLoads(placement_, 0);
+  seconds_["w3"] = 100;
+  placement_.Remove(seconds_.extract("w0").key());
+  placement_.Repair(90);
+  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
+  FinishLoads(placement_, 100);
+  EXPECT_THAT(Relieve(placement_, seconds_, 104), testing::Not(IsEmpty()));
 }
 
 TEST(StripeCopies, AWholeQuarterOfSlowHoldersIsRelieved) {
   StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
-  const std::map<Address, double> backlogs{{"a", 0}, {"b", 0}, {"c", 0}, {"slow", 100}};
-  for (uint32_t stripe = 0; const Address& worker : backlogs | std::views::keys)
+  const std::map<Address, double> seconds{{"a", 0}, {"b", 0}, {"c", 0}, {"slow", 100}};
+  for (uint32_t stripe = 0; const Address& worker : seconds | std::views::keys)
     placement.Add(worker, Holding({stripe++}), 0);
-  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(3));
+  placement.StartLoading(0);
+  EXPECT_THAT(Relieve(placement, seconds, 100), ElementsAre(3));
+}
+
+TEST(StripeCopies, TheCopyOfASlowHolderHardlyCounts) {
+  const auto copied_beside = [](double seconds_of_other) {
+    StripeCopies placement(LayoutOf(5, 1, 2), 0, 1);
+    std::map<Address, double> seconds{{"a", 20}, {"b", 20}, {"c", 20}, {"d", 20}, {"e", 20}};
+    for (uint32_t stripe = 0; const Address& worker : seconds | std::views::keys)
+      placement.Add(worker, Holding({stripe++}), 0);
+    placement.Add("other", Holding({4}), 0);
+    seconds["other"] = seconds_of_other;
+    placement.StartLoading(0);
+    return Relieve(placement, seconds, 100);
+  };
+  EXPECT_THAT(copied_beside(20), IsEmpty());
+  EXPECT_THAT(copied_beside(200), ElementsAre(4));
 }
 
 TEST(StripeCopies, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
   StripeCopies placement(LayoutOf(5, 1, 1), 0, 1);
-  std::map<Address, double> backlogs;
+  std::map<Address, double> seconds;
   for (const auto& [worker, stripe] :
        std::map<Address, uint32_t>{{"a", 0}, {"b", 0}, {"c", 1}, {"d", 2}, {"slow", 3}, {"slower", 4}}) {
     placement.Add(worker, Holding({stripe}), 0);
-    backlogs[worker] = 0;
+    seconds[worker] = 0;
   }
-  backlogs["slow"] = 100;
-  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(3));
+  placement.StartLoading(0);
+  seconds["slow"] = 100;
+  EXPECT_THAT(Relieve(placement, seconds, 100), ElementsAre(3));
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 2, 1));
   for (const char* worker : {"a", "b"}) placement.NoteReady(worker, 3, 101);
-  std::swap(backlogs["slow"], backlogs["slower"]);
-  EXPECT_THAT(Relieve(placement, backlogs, 200), IsEmpty());
-  backlogs["slower"] = 200;
-  EXPECT_THAT(Relieve(placement, backlogs, 300), ElementsAre(4));
+  std::swap(seconds["slow"], seconds["slower"]);
+  EXPECT_THAT(Relieve(placement, seconds, 200), IsEmpty());
+  seconds["slower"] = 200;
+  EXPECT_THAT(Relieve(placement, seconds, 300), ElementsAre(4));
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 1, 2));
 }
 
 TEST(StripeCopies, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHaveHadTheirChance) {
   std::vector<float> loads(600, 1);
-  loads[7] = 5;
+  loads[7] = 10;
   StripeCopies placement(LayoutOf(loads.size(), 6, 8), 0, 1);
-  std::map<Address, StripeCopies::Waits> waits;
-  for (const Address& worker : AddWorkers(placement, 100, loads)) waits[worker];
-  FinishLoads(placement, 0);
-  const std::vector<Address> holders = placement.Holders().at(7);
-  ASSERT_GT(holders.size(), 1);
-  for (const Address& holder : holders) waits[holder][7] = 50;
-  EXPECT_THAT(placement.Relieve(waits, {}, 90), IsEmpty());
-  EXPECT_THAT(placement.Relieve(waits, {}, 100), ElementsAre(7));
-  EXPECT_EQ(Copies(placement)[7], 2 * holders.size());
-  EXPECT_THAT(placement.Relieve(waits, {}, 120), IsEmpty());
-  FinishLoads(placement, 120);
-  EXPECT_THAT(placement.Relieve(waits, {}, 121), IsEmpty());
-  EXPECT_THAT(placement.Relieve(waits, {}, 140), ElementsAre(7));
+  Backlogs backlogs = BacklogsOf(placement, Alike(AddWorkers(placement, 100, loads), 0));
+  const auto fall_behind = [&](double now) {
+    FinishLoads(placement, now);
+    const std::vector<Address> holders = placement.Holders().at(7);
+    for (const Address& holder : holders) backlogs.workers[holder].waits[7] = 100;
+    return holders.size();
+  };
+  const size_t copies = fall_behind(0);
+  ASSERT_GT(copies, 1);
+  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(7));
+  EXPECT_THAT(Relieve(placement, backlogs, 104), IsEmpty());
+  EXPECT_EQ(fall_behind(104), 2 * copies);
+  EXPECT_THAT(Relieve(placement, backlogs, 110), ElementsAre(7));
 }
 
 TEST(StripeCopies, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
   StripeCopies placement(LayoutOf(9 * 640, 9, 13), 0, 1);
-  std::map<Address, double> backlogs;
+  std::map<Address, double> seconds;
   for (int place = 0; const Address& worker : AddWorkers(placement, 640))
-    backlogs[worker] = ++place < 100 ? 20 : 0;
-  backlogs["w50"] = 30;
+    seconds[worker] = ++place < 100 ? 90 : 0;
+  seconds["w50"] = 180;
   FinishLoads(placement, 0);
-  EXPECT_THAT(Relieve(placement, backlogs, 100), testing::IsSupersetOf(StripesOf(placement, "w50")));
-  EXPECT_THAT(Relieve(placement, backlogs, 110), IsEmpty());
+  const Backlogs backlogs = BacklogsOf(placement, seconds);
+  const std::vector<uint32_t> worst = StripesOf(placement, "w50");
+  EXPECT_THAT(Relieve(placement, backlogs, 100), testing::IsSupersetOf(worst));
+  EXPECT_THAT(Relieve(placement, backlogs, 104), IsEmpty());
   EXPECT_EQ(placement.reloads(), 40);
-  FinishLoads(placement, 110);
-  EXPECT_THAT(Relieve(placement, backlogs, 111), testing::SizeIs(40));
-}
-
-TEST(StripeCopies, ManyBusyHoldersAmongIdleWorkersGetAFewCopiesAndMoreOnlyIfTheyOutlastThoseLoads) {
-  StripeCopies placement(LayoutOf(256, 1, 2), 0, 1);
-  const std::vector<Address> workers = AddWorkers(placement, 256);
-  FinishLoads(placement, 0);
-  EXPECT_THAT(RelieveAmongIdle(placement, {workers.begin() + 100, workers.end()}, 10), testing::SizeIs(16));
-  FinishLoads(placement, 30);
-  EXPECT_THAT(RelieveAmongIdle(placement, {workers.begin(), workers.end()}, 30), IsEmpty());
-  const std::set<Address> idle(workers.begin(), workers.end() - 100);
-  for (const double now : {35, 50}) EXPECT_THAT(RelieveAmongIdle(placement, idle, now), IsEmpty());
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 56), testing::Not(IsEmpty()));
-}
-
-TEST(StripeCopies, BusyHoldersGetTheTimeThatAllTheirStripesWouldTakeToLoadAndAreNotTheSources) {
-  Layout layout = LayoutOf(6, 3, 6);
-  layout.set_stripe_seconds(5);
-  StripeCopies placement(layout, 0, 1);
-  const std::set<Address> idle{"a", "b", "c"};
-  for (const Address& worker : idle) placement.Add(worker, Holding({0, 1, 2}), 0);
-  for (const char* worker : {"busy", "busier"}) placement.Add(worker, Holding({3, 4, 5}), 0);
-  placement.StartLoading(0);
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 30), IsEmpty());
-  EXPECT_THAT(RelieveAmongIdle(placement, idle, 35), ElementsAre(3, 4, 5));
-  Orders orders;
-  for (const Address& worker : idle) placement.FillOrders(worker, orders);
-  for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
-}
-
-TEST(StripeCopies, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
-  StripeCopies placement(LayoutOf(16, 2, 4), 0, 1);
-  std::map<Address, double> backlogs;
-  for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = worker == "w3" ? 40 : 0;
-  FinishLoads(placement, 0);
-  placement.Remove(backlogs.extract("w0").key());
-  placement.Repair(90);
-  EXPECT_THAT(Relieve(placement, backlogs, 100), IsEmpty());
-  FinishLoads(placement, 100);
-  EXPECT_THAT(Relieve(placement, backlogs, 101), testing::Not(IsEmpty()));
+  FinishLoads(placement, 104);
+  EXPECT_THAT(Relieve(placement, backlogs, 108), testing::SizeIs(40));
 }
 
 TEST(StripeCopies, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
@@ -462,21 +436,40 @@ TEST(StripeCopies, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
   }
 }
 
-TEST(StripeCopies, NeighbouringStripesAndTheirCopiesAreHeldTogether) {
-  std::vector<float> loads(900, 1);
-  std::fill_n(loads.begin(), 90, 9);
-  StripeCopies placement(LayoutOf(loads.size(), 9, 13), 0, 1);
+// Five hot clusters of 24 stripes have 63% of the load, and the others' loads differ by their clusters.
+TEST(StripeCopies, HotStripesAreSpreadAndColdNeighboursHeldTogetherWithEvenLoads) {
+  constexpr uint32_t kWorkers = 600;
+  std::mt19937 random(0);
+  std::vector<float> loads(4 * kWorkers);
+  for (size_t first = 0; first < loads.size(); first += 4)
+    std::fill_n(&loads[first], 4,
+                std::uniform_real_distribution(0.6F, 1.4F)(random) * 0.37F * kWorkers / 2280);
+  for (size_t first = 0; first < loads.size(); first += 480)
+    std::fill_n(&loads[first], 24, 0.63F * kWorkers / 120);
+  StripeCopies placement(LayoutOf(loads.size(), 4, 8), 0, 1);
+  for (uint32_t worker = 0; worker < kWorkers; ++worker) placement.Add(std::to_string(worker), {}, 0);
+  placement.Weigh(loads);
   placement.Group(CountUpTo(loads.size()));
-  AddWorkers(placement, 100, loads);
+  placement.StartLoading(0);
+  placement.Repair(0);
+
   const auto holders = placement.Holders();
-  for (uint32_t first = 0; first < loads.size(); first += 3) {
-    const auto has_all = [&](const Address& holder) {
-      return std::ranges::count(holders.at(first + 1), holder) +
-                 std::ranges::count(holders.at(first + 2), holder) ==
-             2;
-    };
-    EXPECT_GE(std::ranges::count_if(holders.at(first), has_all), first < 90 ? 3 : 1) << first;
+  WorkLeft left(loads.size());
+  size_t copies = 0;
+  size_t together = 0;
+  for (const auto& [stripe, own] : holders) {
+    for (const Address& holder : own) left.Add(holder, stripe, loads[stripe]);
+    copies += own.size();
+    together += stripe > 0 && own == holders.at(stripe - 1) ? 1 : 0;
+    EXPECT_GE(own.size(), loads[stripe] > 1 ? 5 : 1);
   }
+  left.EvenOut();
+  for (uint32_t worker = 0; worker < kWorkers; ++worker) {
+    EXPECT_LE(left.Of(std::to_string(worker)), 1.15);
+    EXPECT_LE(StripesOf(placement, std::to_string(worker)).size(), 6);
+  }
+  EXPECT_LE(copies, loads.size() + 5 * 120);
+  EXPECT_GT(together, loads.size() * 2 / 3);
 }
 
 TEST(StripeCopies, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
@@ -485,9 +478,10 @@ TEST(StripeCopies, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
   placement.Add("b", Holding({1}), 0);
   placement.Add("slow", Holding({2}), 0);
   placement.StartLoading(0);
-  EXPECT_THAT(RelieveAmongIdle(placement, {"a", "b"}, 100), IsEmpty());
+  EXPECT_THAT(Relieve(placement, {{"a", 0}, {"b", 0}, {"slow", 100}}, 100), IsEmpty());
   for (const char* worker : {"c", "d"}) placement.Add(worker, Holding({0}), 0);
-  EXPECT_THAT(RelieveAmongIdle(placement, {"a", "b", "c", "d"}, 200), ElementsAre(2));
+  EXPECT_THAT(Relieve(placement, {{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}, {"slow", 100}}, 200),
+              ElementsAre(2));
   EXPECT_THAT(Copies(placement), ElementsAre(2, 1, 2));
 }
 
