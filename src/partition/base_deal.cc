@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <utility>
 
 #include "base/arithmetic.h"
 #include "base/choices.h"
 #include "exchange/even_bytes.h"
-#include "plan/spec.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -24,21 +22,12 @@ constexpr uint64_t kPlentyOfChunks = 512;
 // In bytes, as multiples of the mean. The plan has room for the first. An early deal needs some to spare.
 constexpr double kLargestStripe = 9.0 / 8;
 constexpr double kLargestStripeDealt = 1.1;
+constexpr double kLargestSampledStripe = 1.5;  // A plan that deals by the sample has room for it.
 // A list is under-counted if it has so many times more of the sample than of the first chunks.
 constexpr double kUndercounted = 3;
-// Shipping a query to a stripe costs about as much as so many pairs.
-constexpr double kPairsPerVisit = 30'000;
-// So many sampled visits say as much about a stripe as the counts do.
-constexpr double kVisitsWorthTheCounts = 30;
-// Rules for a recall of 0.95 had limits from 0.8 to 3.5. The loads' shares hardly depend on it.
-constexpr double kUsualLimit = 2;
 
-std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
-  const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
-  std::vector<float> multiples(loads.size(), 1);
-  for (size_t stripe = 0; mean > 0 && stripe < loads.size(); ++stripe)
-    multiples[stripe] = static_cast<float>(loads[stripe] / mean);
-  return multiples;
+double LargestStripe(const Layout& layout) {
+  return layout.deals_by_sample() ? kLargestSampledStripe : kLargestStripe;
 }
 
 }  // namespace
@@ -60,7 +49,7 @@ StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts, const De
   if (early != nullptr && RegionsOf(layout) == 1) {
     const auto mended =
         Deal(Deal::Recount(early->stored(), counts)).Mended(static_cast<double>(layout.most_stripe_rows()));
-    if (mended && BytesOfLargestPart(*mended, counts) <= kLargestStripe) return *mended;
+    if (mended && BytesOfLargestPart(*mended, counts) <= LargestStripe(layout)) return *mended;
   }
   return WithEvenBytes(
       Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
@@ -90,60 +79,18 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
   return deal;
 }
 
+StoredDeal DealBySample(const Plan& plan, const Lists& lists) {
+  ListCounts counts;
+  // A list that the sample missed may still have rows.
+  for (const uint32_t rows : lists.sampled_rows()) counts.rows.push_back(rows + 1);
+  return DealByCounts(plan.layout(), counts);
+}
+
 bool StripesFit(const Layout& layout, const Deal& deal, const ListCounts& tallies) {
   const std::vector<uint64_t> bytes = deal.SumsOfParts(tallies.bytes);
   return std::ranges::max(deal.SumsOfParts(tallies.rows)) <= layout.most_stripe_rows() &&
          static_cast<double>(std::ranges::max(bytes) * bytes.size()) <=
-             kLargestStripe * std::reduce(bytes.begin(), bytes.end(), 0.0);
-}
-
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries) {
-  return AsMultiplesOfMean(
-      base.RowsOfParts([&](uint32_t list) { return static_cast<double>(queries.RowsOf(list)); }));
-}
-
-std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries,
-                                 const std::function<Ragged<uint32_t>(size_t)>& probes_from) {
-  const std::vector<float> guessed = LoadsByCounts(base, queries);
-  std::vector<double> probers(base.stored().rows_of_list_size());
-  std::vector<double> visits(guessed.size());
-  std::vector<size_t> last_visitor(guessed.size(), SIZE_MAX);
-  size_t query = 0;
-  for (Ragged<uint32_t> probes = probes_from(0); probes.size() > 0; probes = probes_from(query)) {
-    for (size_t i = 0; i < probes.size(); ++i, ++query) {
-      for (const uint32_t list : probes[i]) {
-        if (list < probers.size()) ++probers[list];
-        for (const uint32_t stripe : base.PartsOf(list))
-          visits[stripe] += std::exchange(last_visitor[stripe], query) != query ? 1 : 0;
-      }
-    }
-  }
-  std::vector<double> loads = base.RowsOfParts([&](uint32_t list) { return probers[list]; });
-  const auto doubt = [&](size_t stripe) {
-    return kVisitsWorthTheCounts / (kVisitsWorthTheCounts + visits[stripe]);
-  };
-  // The guesses get the scale of the stripes for which they stand in.
-  double seen_sum = 0;
-  double guessed_sum = 1e-9;
-  for (size_t stripe = 0; stripe < loads.size(); ++stripe) {
-    loads[stripe] += kPairsPerVisit * visits[stripe];
-    seen_sum += doubt(stripe) * loads[stripe];
-    guessed_sum += doubt(stripe) * guessed[stripe];
-  }
-  for (size_t stripe = 0; stripe < loads.size(); ++stripe)
-    loads[stripe] = std::lerp(loads[stripe], guessed[stripe] * seen_sum / guessed_sum, doubt(stripe));
-  return AsMultiplesOfMean(loads);
-}
-
-ProbeRule LikelyRule(const Plan& plan, const Lists& lists) {
-  ProbeRule rule;
-  // Under dot, a limit has no usual scale.
-  if (plan.spec().nprobe() > 0 || MetricOf(plan.spec()) == Metric::kDot) {
-    rule.set_nprobe(std::ceil(ExpectedProbes(plan.spec(), lists.spreads_size(), lists.rivals())));
-  } else {
-    rule.mutable_limits()->resize(lists.spreads_size(), kUsualLimit);
-  }
-  return rule;
+             LargestStripe(layout) * std::reduce(bytes.begin(), bytes.end(), 0.0);
 }
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 #include "exchange/product.h"
 #include "ivf/lists.h"
 #include "partition/assignment.h"
+#include "partition/stripe_loads.h"
 #include "partition/training_steps.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -32,6 +33,8 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
         std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
     if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
       more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
+    if (RoutesAhead(plan) && lists.spreads_size() > 1)
+      more.likely_router = std::make_shared<const ivf::Router>(lists, MetricOf(plan.spec()), 0);
   } else if (kind == Step::SHARE_SAMPLE) {
     more.sample = UnsealBatch(std::string(BytesIn(*found)), /*identity=*/0);
   } else if (kind == Step::CALIBRATE) {
@@ -44,6 +47,7 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     if (auto deal = Parse<StoredDeal>(found); deal.parts() > 0)
       more.early_deal = std::make_shared<const Deal>(std::move(deal));
   } else {
+    more.likely_router = nullptr;
     (kind == Step::DEAL_BASE ? more.base_deal : more.query_deal) =
         std::make_shared<const Deal>(Parse<StoredDeal>(found));
   }

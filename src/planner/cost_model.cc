@@ -138,7 +138,9 @@ class Model {
       const Arrangement arrangement{workers, usual.copies(), /*exchanges_base=*/true,
                                     /*values_on_scratch=*/true, stripes};
       for (double open = most_open;; open *= kOpenStep) {
-        if (auto fitted = FitElevator(arrangement, open)) {
+        // The room for a deal by the sample is worth more than any of the three.
+        if (auto fitted = FitElevator(arrangement, open);
+            fitted && fitted->deals_by_sample() >= usual.deals_by_sample()) {
           Prediction option = Priced(*std::move(fitted), workers);
           const bool has_all_codes = CodedShare(option.layout) == 1;
           if (option.seconds() < best.seconds()) best = std::move(option);

@@ -514,6 +514,9 @@ struct Placer : MemoryBudget {
     layout.set_fewest_workers(*std::ranges::partition_point(
         counts, [&](uint32_t count) { return StripesThatFit(layout, count) == 0; }));
     layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
+    // An index's sample says nothing of a filter, or of the rows that came since.
+    layout.set_deals_by_sample(layout.deals_early() && shape.lists > 0 && !shape.has_index &&
+                               PaysInPlan("deal by sample", layout.most_stripe_rows() > StripeRows(layout)));
     return layout;
   }
 };

@@ -3,15 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <random>
-
-#include "ivf/data.h"
-
 namespace nearjoin {
 namespace {
 
 using testing::ElementsAre;
-using testing::FloatNear;
 
 ListCounts CountsOf(const std::vector<uint64_t>& rows) { return {rows, std::vector<uint32_t>(rows.size())}; }
 
@@ -88,35 +83,16 @@ TEST_F(BaseDeal, AFewRowsThatOnlyTheSampleHasAreNoReasonForDistrust) {
   EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({3100, 3100, 3100, 730})).parts(), 50);
 }
 
-TEST(StripeLoads, FollowTheQueriesAndThenTheirProbes) {
-  const Deal base(Deal::Make(CountsOf({1000, 1000}), 2, 1));
-  const Deal queries(Deal::Make(CountsOf({30, 10}), 1, 1));
-  EXPECT_THAT(LoadsByCounts(base, queries), ElementsAre(1.5, 0.5));
-  Ragged<uint32_t> probes;
-  for (int query = 0; query < 10'000; ++query) probes.Append(std::vector<uint32_t>{0, 1});
-  const auto probes_from = [&](size_t query) { return query == 0 ? probes : Ragged<uint32_t>(); };
-  EXPECT_THAT(LoadsByProbes(base, queries, probes_from), ElementsAre(FloatNear(1, 0.01), FloatNear(1, 0.01)));
-}
-
-TEST(StripeLoads, QueriesInALargeClusterAreExpectedToProbeMore) {
-  constexpr uint32_t kDims = 128;
-  constexpr size_t kRows = 16384;
-  std::mt19937_64 random(0);
-  std::normal_distribution<float> noise;
-  // Every other row is in the first cluster, and the rest are in 32 small ones.
-  std::vector<float> values(kRows * kDims);
-  for (size_t row = 0; row < kRows; ++row) {
-    for (uint32_t dim = 0; dim < kDims; ++dim) values[row * kDims + dim] = noise(random);
-    values[row * kDims + (row % 2 == 0 ? 0 : 1 + row / 2 % 32)] += 100;
-  }
-  Pool pool;
-  const Matrix rows{values.data(), kRows, kDims, false};
-  const Lists lists = ivf::TrainOnAll(rows, 64, 64, Metric::kL2, pool);
-
-  const ProbeRule rule = LikelyRule(Plan(), lists);
-  const auto probes = ivf::Router(lists, Metric::kL2, 0).Probe(rows.Slice(0, 2), rule, pool).lists;
-  EXPECT_GT(probes[0].size(), 4 * probes[1].size());
-  EXPECT_GE(probes[1].size(), 1);
+TEST_F(BaseDeal, TheSampleGivesEveryListAStripeAndTheStripesHaveRoomForItsErrors) {
+  auto trained = std::make_shared<TrainedLists>();
+  for (const uint32_t rows : {299, 0, 99, 99, 98})
+    trained->mutable_stored()->mutable_lists()->add_sampled_rows(rows);
+  plan_.mutable_layout()->set_deals_by_sample(true);
+  const Deal deal(DealBySample(plan_, trained->stored().lists()));
+  EXPECT_THAT(deal.RowsOfParts(), ElementsAre(300, 300));
+  EXPECT_THAT(deal.PartsOf(1), testing::SizeIs(1));
+  EXPECT_TRUE(StripesFit(plan_.layout(), deal, {.rows = {490, 170}, .bytes = {4900, 1700}}));
+  EXPECT_FALSE(StripesFit(plan_.layout(), deal, {.rows = {330, 330}, .bytes = {5000, 1600}}));
 }
 
 }  // namespace

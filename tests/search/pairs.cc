@@ -79,6 +79,7 @@ std::vector<Shortcut> Shortcuts() {
           {"returned tiles", kProbing},
           {"pieces", kApprox},
           {"dropped codes", kApprox},
+          {"deal by sample", kApprox},
           {"sieve", kApprox, {"--match-on", "--nprobe"}},
           {"spilling", kApprox, {"--match-on", "--nprobe"}},
           {"quarter at the readers", kApprox, without_quarter},

@@ -99,18 +99,17 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
 
 // No worker gets more than its share. The blocks that are left over go to whoever has room.
 Step PassPlacement::WithHomes(Step step) const {
-  if (!copies_ || step.kind() != Step::SCORE || home_stripes_.size() != step.tasks() ||
-      job_.plan.layout().passes() > 1)
-    return step;
+  if (!copies_ || home_stripes_.empty() || job_.plan.layout().passes() > 1) return step;
+  const std::span all(home_stripes_);
+  const auto homes = step.kind() == Step::SCORE ? all.first(step.tasks()) : all.last(step.tasks());
   const size_t share = DivideUp(step.tasks(), std::max<size_t>(job_.crew.members().size(), 1));
   const auto holders = copies_->Holders();
   // Those with the least choice go first.
   std::vector<uint32_t> blocks = CountUpTo(step.tasks());
-  std::ranges::stable_sort(blocks, {},
-                           [&](uint32_t block) { return holders.at(home_stripes_[block]).size(); });
+  std::ranges::stable_sort(blocks, {}, [&](uint32_t block) { return holders.at(homes[block]).size(); });
   std::map<Address, std::vector<uint32_t>> blocks_of;
   for (const uint32_t block : blocks) {
-    const std::vector<Address>& own = holders.at(home_stripes_[block]);
+    const std::vector<Address>& own = holders.at(homes[block]);
     const auto best =
         std::ranges::min_element(own, {}, [&](const Address& holder) { return blocks_of[holder].size(); });
     blocks_of[best != own.end() && blocks_of[*best].size() < share ? *best : ""].push_back(block);

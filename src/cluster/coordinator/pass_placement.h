@@ -35,7 +35,7 @@ class PassPlacement : public Placement {
   const Job job_;
   std::optional<StripeCopies> copies_;  // Empty until a block is open.
   uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
-  std::vector<uint32_t> home_stripes_;  // By block.
+  std::vector<uint32_t> home_stripes_;  // As in Receipt.
   double relieved_at_ = 0;
   uint32_t earlier_reloads_ = 0;
   // What the routes have.

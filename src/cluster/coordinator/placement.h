@@ -43,7 +43,7 @@ class Placement {
   virtual bool Place(const TaskBoard& /*board*/) { return false; }
   // Once a tick, it may move work to other workers.
   virtual void Relieve(const TaskBoard& /*board*/, bool /*is_store_busy*/) {}
-  // The step, with a home for each block that is best owned by a holder of its rows.
+  // Gives homes to the blocks or the bundles of this step, if they are best off on the holders of their rows.
   virtual Step WithHomes(Step step) const { return step; }
 
   // Whether the step's tasks wait for rows that no worker has ready.

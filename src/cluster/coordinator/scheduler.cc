@@ -362,8 +362,10 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   if (KindAt(plan_, number).stays_with_stripes && !placement_->warm_workers().contains(worker) &&
       std::ranges::any_of(placement_->warm_workers(), can_work))
     return may_hedge && leases.GrantLate(worker, runtime_.Now());
-  if (const Step& step = StepAt(plan_, number); !step.homes().empty() || step.kind() == Step::SCORE) {
-    if (!homes_.contains(number)) homes_.try_emplace(number, placement_->WithHomes(step));
+  if (const Step& step = StepAt(plan_, number);
+      !step.homes().empty() || step.kind() == Step::SCORE || step.kind() == Step::BUNDLE_QUERIES) {
+    if (!homes_.contains(number))
+      homes_.try_emplace(number, step.homes().empty() ? placement_->WithHomes(step) : step);
     TaskHomes& homes = homes_.at(number);
     if (homes.Grant(worker, leases, runtime_.Now(), can_work)) return true;
     // A block costs little more on another owner, so it does not wait.

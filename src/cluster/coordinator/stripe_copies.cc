@@ -262,8 +262,7 @@ bool StripeCopies::MakeRoom(const Address& worker, double end) {
     const auto others = std::ranges::count_if(copies_[index], [&](const auto& copy) {
       return copy.first != worker && copy.second.ready && !WasLate(copy.first, end);
     });
-    if (others > 0)
-      least = std::min(least, {loads_[index] / static_cast<double>(others), index});
+    if (others > 0) least = std::min(least, {loads_[index] / static_cast<double>(others), index});
   }
   if (std::isinf(least.first)) return false;
   copies_[least.second].erase(worker);

@@ -94,7 +94,8 @@ class StripeCopies {
   void Fill(double now, bool parts_cohorts);
   // It has been relieved of about so many seconds, or more. It then takes no such work, and keeps its help.
   bool WasLate(const Address& worker, double end) const;
-  // Makes room for a stripe with that end, if need be by dropping the least needed of those that another worker has ready.
+  // Makes room for a stripe with that end, if need be by dropping the least needed of those that another
+  // worker has ready.
   bool MakeRoom(const Address& worker, double end = INFINITY);
   // Gives the stripe a copy on the first taker that has room, and returns that one.
   const Address* AddCopy(uint32_t index, double end, Terms& terms, double now,

@@ -43,7 +43,10 @@ Family BaseSteps() {
             .is_swept = true,
             .sorts_into_lists = [](const Plan& /*plan*/) { return true; },
             .early_tasks =
-                [](const Plan& plan) { return plan.layout().deals_early() ? EarlyChunks(plan) : 0; }}}};
+                [](const Plan& plan) {
+                  return plan.layout().deals_early() && !plan.layout().deals_by_sample() ? EarlyChunks(plan)
+                                                                                         : 0;
+                }}}};
 }
 
 }  // namespace nearjoin

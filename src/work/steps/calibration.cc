@@ -6,7 +6,6 @@
 #include "join/query_sample.h"
 #include "partition/quarter.h"
 #include "work/steps/blocks.h"
-#include "work/steps/dealing.h"
 
 namespace nearjoin {
 namespace {
@@ -69,13 +68,7 @@ Yield ChooseProbes(const TaskRun& task) {
   if (const Receipt& inherited = plan.heritage().calibration(); inherited.has_probing())
     return YieldOf(inherited.probing(), inherited);
   const Probing probing = Calibrate(plan, findings, task.input(), task.work.pool());
-  Receipt receipt = ReceiptOf(task, probing);
-  const auto& deal = findings.base_deal ? findings.base_deal : findings.early_deal;
-  if (probing.has_rule() && deal && plan.fleet().workers() > 1) {
-    const std::vector<float> loads = LoadsOfSample(task, *deal, task.input(), probing.rule());
-    receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
-  }
-  return YieldOf(probing, std::move(receipt));
+  return YieldOf(probing, ReceiptOf(task, probing));
 }
 
 Yield CheckRecall(const TaskRun& task) {

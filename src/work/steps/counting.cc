@@ -30,7 +30,7 @@ void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool 
   const int first = plan.steps_size();
   const StepNumber after = is_early ? FindStep(plan, Step::TRAIN) : reading;
   if (shares >= 2) {
-    const bool is_rarely_needed = FindStep(plan, Step::DEAL_EARLY).has_value();
+    const bool is_rarely_needed = kind == Step::DEAL_BASE && FindStep(plan, Step::DEAL_EARLY);
     Step& adding = AddStep(plan, Step::ADD_COUNTS, shares, {after});
     adding.set_keeping(Step::IN_MEMORY);
     adding.set_urgency(is_rarely_needed ? Step::ON_DEMAND : source.urgency());

@@ -1,30 +1,27 @@
-// Deals the base's lists to stripes. The first chunks' counts give the early deal, by which stripes fill
-// while the rest are read. After the last read, one task asks each keeper once for its tallies of those
-// stripes. They give the fingerprints. Only if a stripe is too large, or there is no early deal, are all
-// lists counted.
-#include "work/steps/dealing.h"
-
+// Deals the base's lists to stripes. The training sample or the first chunks' counts give the early deal, by
+// which stripes fill while the rest are read. After the last read, one task asks each keeper once for its
+// tallies of those stripes. They give the fingerprints. Only if a stripe is too large, or there is no early
+// deal, are all lists counted.
 #include <variant>
 
 #include "base/choices.h"
-#include "join/block.h"
-#include "join/query_sample.h"
 #include "partition/base_deal.h"
-#include "partition/base_sample.h"
-#include "plan/spec.h"
+#include "partition/stripe_loads.h"
 #include "table/snapshot.h"
 #include "work/steps/counting.h"
 
 namespace nearjoin {
 namespace {
 
-// Of a worker's memory, for the queries that it routes.
-constexpr uint64_t kMemoryPerRoutedByte = 128;
-
-void AddEarlyDeal(Plan& plan) {
-  if (!StripesAreGathered(plan) || !plan.layout().deals_early()) return;
-  AddDeal(plan, Step::DEAL_EARLY, *FindStep(plan, Step::READ_BASE), RowsToRead(plan.base()),
-          /*is_early=*/true);
+// Stripes need not wait for the queries to be counted, so their early deal comes first.
+void AddFirstDeals(Plan& plan) {
+  if (StripesAreGathered(plan) && plan.layout().deals_early()) {
+    plan.layout().deals_by_sample() ? void(AddFinding(plan, Step::DEAL_EARLY))
+                                    : AddDeal(plan, Step::DEAL_EARLY, *FindStep(plan, Step::READ_BASE),
+                                              RowsToRead(plan.base()), /*is_early=*/true);
+    if (RoutesAhead(plan)) plan.mutable_steps()->rbegin()->add_after(*FindStep(plan, Step::READ_QUERIES));
+  }
+  AddQueryDeal(plan);
 }
 
 void AddFinalDeal(Plan& plan) {
@@ -33,22 +30,14 @@ void AddFinalDeal(Plan& plan) {
     AddDeal(plan, Step::DEAL_BASE, *FindStep(plan, Step::READ_BASE), RowsToRead(plan.base()));
 }
 
-// Under --match-on, the sample has only the queries with large keys.
-bool RoutesSample(const Plan& plan) {
-  return plan.has_approx() && plan.spec().match_on().empty() && plan.fleet().workers() > 1;
+// The last needs of a task that makes new cuts, which it then weighs.
+std::vector<Need> WithLoads(const Plan& plan, std::vector<Need> needs) {
+  if (RoutesAhead(plan)) needs.push_back(AllOf(plan, Step::READ_QUERIES, SelectRange(Selection::LOADS)));
+  return needs;
 }
 
-// The last needs of a task that makes new cuts, which it then weighs.
-std::vector<Need> WithSample(const Plan& plan, std::vector<Need> needs) {
-  if (!RoutesSample(plan)) return needs;
-  const Snapshot& queries = plan.queries();
-  const uint64_t row_bytes =
-      SampledRowBytes(queries) + queries.attribute_bytes() / std::max<uint64_t>(queries.rows(), 1);
-  const uint64_t shares =
-      1 + MostSampledQueries(plan) * row_bytes * kMemoryPerRoutedByte / plan.fleet().memory_bytes();
-  needs.push_back(
-      AllOf(plan, Step::READ_QUERIES, SelectShare(Selection::SAMPLE, 0, shares, LastSampleKey(plan))));
-  return needs;
+std::vector<Need> EarlyNeeds(const TaskInPlan& task) {
+  return WithLoads(task.plan, task.plan.layout().deals_by_sample() ? std::vector<Need>() : CountsFor(task));
 }
 
 // The final deal, or what it needs after these inputs.
@@ -64,59 +53,56 @@ std::variant<StoredDeal, std::vector<Need>> DealFinally(const TaskInPlan& task,
   if (inputs.empty()) return CountsFor(task);
   const Deal deal(
       DealByCounts(task.plan.layout(), ListCounts::In(inputs[0]), task.findings.early_deal.get()));
-  if (inputs.size() == 1) return WithSample(task.plan, {BaseRows(task, deal.SelectRuns(Selection::TALLIES))});
+  if (inputs.size() == 1) return WithLoads(task.plan, {BaseRows(task, deal.SelectRuns(Selection::TALLIES))});
   return deal.Tallied(ListCounts::In(inputs[1]));
 }
 
 std::vector<Need> NeedsAfter(const TaskInPlan& task, const std::vector<Batch>& inputs) {
-  if (StripesAreRuns(task.plan)) return inputs.empty() ? WithSample(task.plan, {}) : std::vector<Need>();
+  if (StripesAreRuns(task.plan)) return inputs.empty() ? WithLoads(task.plan, {}) : std::vector<Need>();
   auto next = DealFinally(task, inputs);
   return std::holds_alternative<StoredDeal>(next) ? std::vector<Need>() : std::get<1>(std::move(next));
+}
+
+StoredDeal NewDeal(const TaskRun& task) {
+  if (task.step.kind() == Step::DEAL_BASE) return std::get<StoredDeal>(DealFinally(task, task.inputs));
+  if (!task.plan.layout().deals_by_sample())
+    return DealEarly(task.plan, task.findings, ListCounts::In(task.input()));
+  NoteShortcut("deal by sample");
+  return DealBySample(task.plan, task.findings.lists());
 }
 
 // A deal that is known may be from an earlier job, so its loads are predicted anew for this job's queries.
 Yield DealBase(const TaskRun& task) {
   const Plan& plan = task.plan;
   const Findings& findings = task.findings;
-  const StoredDeal deal = StripesAreRuns(plan) ? DealOfRuns(plan, findings.lists())
-                          : task.step.kind() == Step::DEAL_EARLY
-                              ? DealEarly(plan, findings, ListCounts::In(task.input()))
-                          : task.input() ? std::get<StoredDeal>(DealFinally(task, task.inputs))
-                                         : findings.base_deal->stored();
+  const Deal deal(StripesAreRuns(plan)            ? DealOfRuns(plan, findings.lists())
+                  : task.known() && !task.input() ? findings.base_deal->stored()
+                                                  : NewDeal(task));
   // In a plain exact join every query visits every stripe, so the loads are equal.
   const bool is_uneven = plan.has_approx() || !plan.spec().match_on().empty();
   const bool is_weighed =
-      task.input() && findings.early_deal && findings.early_deal->NameOfCuts() == Deal(deal).NameOfCuts();
+      task.input() && findings.early_deal && findings.early_deal->NameOfCuts() == deal.NameOfCuts();
+  if (deal.stored().parts() == 0 || !is_uneven || is_weighed || plan.fleet().workers() == 1)
+    return YieldOf(deal.stored());
+  const ListCounts routed = ListCounts::In(RoutesAhead(plan) && task.input() ? task.inputs.back() : nullptr);
+  const std::vector<float> loads = routed.rows.empty() && findings.query_deal
+                                       ? LoadsByCounts(deal, *findings.query_deal)
+                                       : LoadsByRoutes(deal, findings.lists(), routed);
   Receipt receipt;
-  if (deal.parts() > 0 && is_uneven && !is_weighed && plan.fleet().workers() > 1) {
-    const std::vector<float> loads =
-        RoutesSample(plan) && task.input()
-            ? LoadsOfSample(task, Deal(deal), task.inputs.back(), LikelyRule(plan, findings.lists()))
-            : LoadsByCounts(Deal(deal), *findings.query_deal);
-    receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
-    if (plan.has_approx()) *receipt.mutable_stripe_order() = deal.part_of_run();
+  receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
+  if (plan.has_approx()) *receipt.mutable_stripe_order() = deal.stored().part_of_run();
+  if (plan.has_approx() && findings.query_deal) {
+    const auto homes = task.needs.queries().HomeStripes(*findings.query_deal, deal);
+    receipt.mutable_home_stripes()->Assign(homes.begin(), homes.end());
   }
-  return YieldOf(deal, std::move(receipt));
+  return YieldOf(deal.stored(), std::move(receipt));
 }
 
 }  // namespace
 
-std::vector<float> LoadsOfSample(const TaskRun& task, const Deal& base, const Batch& sample,
-                                 const ProbeRule& rule) {
-  if (sample->num_rows() == 0 || task.findings.lists().spreads_size() < 2)
-    return LoadsByCounts(base, *task.findings.query_deal);
-  const ivf::Router router(task.findings.lists(), MetricOf(task.plan.spec()), rule.spread_weight());
-  return LoadsByProbes(base, *task.findings.query_deal, [&, queries = Rows{sample}.vectors()](size_t first) {
-    if (first == queries.rows) return Ragged<uint32_t>();
-    const Matrix rest = queries.Slice(first, queries.rows - first);
-    return router.Probe(rest, rule, task.work.pool(), MostProbes(task.plan)).lists;
-  });
-}
-
 Family DealingSteps() {
-  Family family{AddEarlyDeal,
-                {{Step::DEAL_EARLY, "dealing the lists early",
-                  [](const TaskInPlan& task) { return WithSample(task.plan, CountsFor(task)); }, DealBase},
+  Family family{AddFirstDeals,
+                {{Step::DEAL_EARLY, "dealing the lists early", EarlyNeeds, DealBase},
                  {.kind = Step::DEAL_BASE,
                   .activity = "dealing the lists",
                   .needs = [](const TaskInPlan& task) { return NeedsAfter(task, {}); },

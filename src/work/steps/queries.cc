@@ -1,11 +1,14 @@
 #include "work/steps/queries.h"
 
+#include <numeric>
+
 #include "exchange/even_bytes.h"
 #include "join/exclusions.h"
 #include "join/id_check.h"
 #include "join/query_sample.h"
 #include "partition/assignment.h"
 #include "partition/large_keys.h"
+#include "partition/stripe_loads.h"
 #include "plan/folders.h"
 #include "plan/heritage.h"
 #include "table/snapshot.h"
@@ -31,13 +34,6 @@ void AddQueries(Plan& plan) {
                              FindStep(plan, Step::TRAIN));
     again.set_activity("reading answered queries again");
     again.set_urgency(Step::ON_DEMAND);
-  }
-  if (layout.groups_queries())
-    AddDeal(plan, Step::DEAL_QUERIES, *FindStep(plan, Step::READ_QUERIES), RowsToRead(plan.queries()));
-  if (layout.query_bundles() > 0 && BlocksOf(plan) > 2 * layout.query_bundles()) {
-    Step& bundling = AddStep(plan, Step::BUNDLE_QUERIES, layout.query_bundles(), {LastFinding(plan)});
-    bundling.set_tasks_per_worker(1);
-    KeepProducts(plan, bundling, Step::ON_SCRATCH);
   }
 }
 
@@ -101,6 +97,11 @@ Yield ReadQueries(const TaskRun& task) {
       KeyedRows& rows = product.at(Selection::ROWS);
       rows = KeyedRows(ThoseAnswered(plan, rows.rows(), wants_answered));
     }
+    if (RoutesAhead(plan)) {
+      const Batch listed = product.at(Selection::ROWS).rows();
+      product.emplace(Selection::LOADS,
+                      RouteAhead(plan, findings, listed, MostProbes(plan), work.pool()).ToBatch());
+    }
     return product;
   };
   return {std::move(receipt), make_product};
@@ -120,6 +121,11 @@ Yield DealQueries(const TaskRun& task) {
   const uint64_t earlier = task.plan.heritage().query_deal_name();
   Require(earlier == 0 || earlier == receipt.deal_name(),
           "a revision to cut the queries as the plan that it inherits from");
+  if (StoredDeal stored;
+      task.findings.early_deal && RoutesAhead(task.plan) && stored.ParseFromString(BytesIn(*deal))) {
+    const auto homes = task.needs.queries().HomeStripes(Deal(std::move(stored)), *task.findings.early_deal);
+    receipt.mutable_home_stripes()->Assign(homes.begin(), homes.end());
+  }
   return YieldOf(deal, std::move(receipt));
 }
 
@@ -131,6 +137,17 @@ std::vector<Need> QueriesOfBundle(const TaskInPlan& task) {
 }
 
 }  // namespace
+
+void AddQueryDeal(Plan& plan) {
+  const Layout& layout = plan.layout();
+  if (layout.groups_queries())
+    AddDeal(plan, Step::DEAL_QUERIES, *FindStep(plan, Step::READ_QUERIES), RowsToRead(plan.queries()));
+  if (layout.query_bundles() > 0 && BlocksOf(plan) > 2 * layout.query_bundles()) {
+    Step& bundling = AddStep(plan, Step::BUNDLE_QUERIES, layout.query_bundles(), {LastFinding(plan)});
+    bundling.set_tasks_per_worker(1);
+    KeepProducts(plan, bundling, Step::ON_SCRATCH);
+  }
+}
 
 uint32_t BlocksOf(const Plan& plan) {
   if (!plan.layout().groups_queries()) return FirstBlocks(plan).back();
@@ -167,6 +184,23 @@ Need BlockQueries::Of(const Step& step, uint32_t block, const Findings& findings
                                (first_blocks_[number + 1] - first_blocks_[number]);
   };
   return {reading, {number}, SelectRange(Selection::ROWS, first_of(block), first_of(block + 1) - 1)};
+}
+
+std::vector<uint32_t> BlockQueries::HomeStripes(const Deal& queries, const Deal& base) const {
+  const StoredDeal& runs = queries.stored();
+  std::vector<uint32_t> of_groups(runs.parts());
+  uint64_t end = uint64_t{1} * runs.rows_of_list_size() << 32;
+  for (int run = runs.first_keys_size() - 1; run >= 0; end = runs.first_keys(run--))
+    of_groups[runs.part_of_run(run)] = base.PartOf(std::midpoint(runs.first_keys(run), end));
+  std::vector<uint32_t> homes = group_of_block_;
+  for (uint32_t& home : homes) home = of_groups[home];
+  if (const auto bundling = FindStep(plan_, Step::BUNDLE_QUERIES)) {
+    const uint64_t bundles = StepAt(plan_, *bundling).tasks();
+    for (uint64_t bundle = 0; bundle < bundles; ++bundle)
+      homes.push_back(of_groups[runs.part_of_run(
+          static_cast<int>((2 * bundle + 1) * runs.part_of_run_size() / (2 * bundles)))]);
+  }
+  return homes;
 }
 
 Family QuerySteps() {

@@ -9,6 +9,8 @@
 namespace nearjoin {
 
 uint32_t BlocksOf(const Plan& plan);
+// Adds the steps that cut the queries into blocks, if the plan has any.
+void AddQueryDeal(Plan& plan);
 
 // Where each block finds its queries.
 class BlockQueries {
@@ -17,6 +19,8 @@ class BlockQueries {
   explicit BlockQueries(const Plan& plan);
 
   Need Of(const Step& step, uint32_t block, const Findings& findings) const;
+  // The stripe with the middle of each block, and then of each bundle.
+  std::vector<uint32_t> HomeStripes(const Deal& queries, const Deal& base) const;
 
  private:
   const Plan& plan_;
