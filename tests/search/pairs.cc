@@ -77,6 +77,8 @@ std::vector<Shortcut> Shortcuts() {
           {"joined tiles", kProbing},
           {"no floors", kProbing},
           {"returned tiles", kProbing},
+          {"early blocks", kProbing, {"--nprobe"}},
+          {"rerouted blocks", kProbing, {"--nprobe"}},
           {"pieces", kApprox},
           {"dropped codes", kApprox},
           {"deal by sample", kApprox},

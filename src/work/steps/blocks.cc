@@ -21,9 +21,14 @@ void AddBlocks(Plan& plan) {
   // A lone worker scores a range of queries as soon as it is read. The commit waits for the check of the ids.
   const bool streams = plan.fleet().workers() == 1 && !layout.groups_queries() &&
                        !layout.queries_on_scratch() && plan.bounds().reads_beside_blocks();
+  // Blocks route and park their tiles while the base is read. An elevator's room is free until its first
+  // stop.
+  const bool goes_ahead = plan.has_approx() && layout.passes() == 1 &&
+                          (layout.has_elevator() || plan.bounds().reads_beside_blocks());
   AddSweep(plan, Step::SCORE, blocks,
            {streams ? StepNumber() : FindStep(plan, Step::CHECK_IDS), FindStep(plan, Step::ROUTE_EXCLUSIONS),
-            FindStep(plan, Step::BUNDLE_QUERIES), LastFinding(plan)});
+            FindStep(plan, Step::BUNDLE_QUERIES),
+            goes_ahead ? FindStep(plan, Step::CALIBRATE) : LastFinding(plan)});
   const bool has_last_round =
       plan.has_approx() ? plan.spec().nprobe() == 0 || MayRunShort(plan) : !ListsAreKeys(plan);
   if (has_last_round && layout.passes() > 1) AddSweep(plan, Step::PROBE_FURTHER, blocks);
