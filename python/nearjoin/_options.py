@@ -90,6 +90,7 @@ class JoinOptions(_BaseOptions, total=False):
     block_rows: int | None
     passes: int | None
     no_prune: bool | None
+    stream: Literal["queries", "base"] | None
     force_scratch: bool | None
     stripe_by: Literal["chunks", "lists"] | None
 

@@ -194,6 +194,11 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
                            "Make stripes of chunks as they are read, or of whole lists",
                            [&tuning](const std::string& name) { tuning.set_stripe_by(kStripeBy.at(name)); })
       ->transform(CLI::IsMember(kStripeBy).description(""));
+  static const std::map<std::string, Streamed> kStreamed = {{"queries", QUERY_TABLE}, {"base", BASE_TABLE}};
+  group
+      .Option<std::string>("--stream", "queries|base", "Stream this table past the other, if that one fits",
+                           [&tuning](const std::string& name) { tuning.set_stream(kStreamed.at(name)); })
+      ->transform(CLI::IsMember(kStreamed).description(""));
   group.Flag("--force-scratch", "Keep rows on scratch even if they fit in memory",
              [&tuning] { tuning.set_force_scratch(true); });
   group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });

@@ -85,7 +85,8 @@ void Timeline::Open(Phase::Kind kind, uint32_t step, double now) {
   if (kind == Phase::LOADING) return phases_.push_back(PhaseOf(kind, "loading the base", now));
   Phase& phase = phases_.emplace_back(PhaseOf(kind, StepAt(plan_, step).activity(), now));
   phase.set_step(step);
-  if (StepAt(plan_, step).has_pass()) phase.set_pass(StepAt(plan_, step).pass());
+  if (const Step& planned = StepAt(plan_, step); planned.has_pass() || ScansBase(plan_, planned))
+    phase.set_pass(planned.pass());
 }
 
 void Timeline::Count(uint64_t worker, Effort effort, double now) {
@@ -140,7 +141,7 @@ void Timeline::Describe(Report& report, double now) const {
   });
   const bool is_revised = std::ranges::any_of(
       phases_, [](const Phase& phase) { return phase.kind() == Phase::STEP && !phase.has_step(); });
-  if (reading != phases_.end() && !IsOpen(*reading) &&
+  if (reading != phases_.end() && !IsOpen(*reading) && !reading->has_pass() &&
       StepAt(plan_, reading->step()).urgency() != Step::ON_DEMAND)
     report.set_reading_seconds(reading->ended_seconds() -
                                (is_revised ? reading->began_seconds() : started_at));

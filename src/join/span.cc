@@ -71,8 +71,7 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
       MakeItinerary({plan, step, findings, partition_, {keyed}, block.bearings.Slice(first, offered)}, pool);
   const size_t count = itinerary_->TakenOf(offered);
   keyed = keyed->Slice(0, static_cast<int64_t>(count));
-  const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
-  queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
+  queries_ = QueriesOfTile(plan.spec(), {keyed});
   if (count > 0) sum_of_positions_ = SumOfPositions(queries_.positions());
   best_ = block.best.Slice(first, count);
   thresholds_ = std::make_shared<const std::vector<double>>(ThresholdsIn(plan, step, {keyed}));

@@ -43,4 +43,11 @@ struct Columns {
   static Columns OfTile(const JobSpec& spec) { return {0, 0, QueryKeyColumns(spec).size(), spec}; }
 };
 
+// Leaves out the keys and the carried columns of a block's queries.
+inline Rows QueriesOfTile(const JobSpec& spec, const Rows& keyed) {
+  const ColumnRange carried = Columns::OfQueries(spec).carried;
+  return {
+      DropColumns(DropColumns(keyed.batch, keyed.batch->num_columns() - 1, 1), carried.first, carried.count)};
+}
+
 }  // namespace nearjoin

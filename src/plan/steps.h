@@ -45,6 +45,16 @@ inline std::optional<uint32_t> FindLastStep(const Plan& plan, Step::Kind kind) {
   return FindLastStep(plan, [kind](const Step& step) { return step.kind() == kind; });
 }
 
+// Whether each of the step's blocks is the query range of its own number, and reads that itself.
+inline bool ReadsOwnQueries(const Plan& plan, const Step& step) {
+  return plan.layout().streamed() == QUERY_TABLE && step.kind() == Step::SCORE;
+}
+
+// Whether the step's tasks search the chunks that they read. See work/steps/scan.h.
+inline bool ScansBase(const Plan& plan, const Step& step) {
+  return plan.layout().streamed() == BASE_TABLE && step.kind() == Step::READ_BASE;
+}
+
 // Whether a stripe is searched list by list.
 inline bool StripesUseLists(const Plan& plan) { return plan.has_approx() || plan.layout().holds_codes(); }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 
 #include "base/arithmetic.h"
@@ -13,6 +14,7 @@
 #include "join/query_sample.h"
 #include "partition/training_steps.h"
 #include "planner/block_sizing.h"
+#include "planner/streaming.h"
 #include "planner/table_placing.h"
 
 namespace nearjoin {
@@ -504,6 +506,13 @@ class Model {
   MemoryBudget memory_;
 };
 
+std::optional<Prediction> Best(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
+                               const Speeds& speeds, bool is_warm = false) {
+  return StreamedOrKept(shape, fleet, tuning, speeds, [&](const JobShape& held, const Tuning& as_tuned) {
+    return Model(held, fleet, as_tuned, speeds, is_warm).Best();
+  });
+}
+
 }  // namespace
 
 double Straggling(uint32_t workers) {
@@ -522,20 +531,27 @@ Prediction WithWaits(Prediction prediction, const JobShape& shape, const Fleet& 
 
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds) {
   Require(fleet.workers() > 0 && fleet.threads() > 0, "a worker with a thread");
-  if (auto best = Model(shape, fleet, tuning, speeds).Best()) return *best;
+  if (auto best = Best(shape, fleet, tuning, speeds)) return *best;
   Fleet larger = fleet;
   larger.set_scratch_bytes(uint64_t{1} << 60);
-  if (const auto roomy = Model(shape, larger, tuning, speeds).Best())
-    RefuseScratch(roomy->scratch_bytes, fleet);
+  if (const auto roomy = Best(shape, larger, tuning, speeds)) {
+    // The quickest layout may want more than the least that will do.
+    uint64_t enough = RoundUp(roomy->scratch_bytes, kMiB);
+    for (uint64_t lacking = fleet.scratch_bytes(); enough > lacking + std::max(2 * kMiB, enough / 64);) {
+      larger.set_scratch_bytes(RoundUp(std::midpoint(lacking, enough), kMiB));
+      (Best(shape, larger, tuning, speeds) ? enough : lacking) = larger.scratch_bytes();
+    }
+    RefuseScratch(enough, fleet);
+  }
   do {
     larger.set_memory_bytes(RoundUp(larger.memory_bytes() * 9 / 8 + 1, 8 * kMiB));
-  } while (larger.memory_bytes() < uint64_t{1} << 50 && !Model(shape, larger, tuning, speeds).Best());
+  } while (larger.memory_bytes() < uint64_t{1} << 50 && !Best(shape, larger, tuning, speeds));
   RefuseToFit(larger.memory_bytes(), fleet);
 }
 
 std::optional<Prediction> PredictIfFits(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                                         const Speeds& speeds, bool is_warm) {
-  return Model(shape, fleet, tuning, speeds, is_warm).Best();
+  return Best(shape, fleet, tuning, speeds, is_warm);
 }
 
 uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,
@@ -543,7 +559,7 @@ uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tun
   for (;;) {
     const uint64_t enough = fleet.memory_bytes();
     fleet.set_memory_bytes(enough / 4 * 3);
-    const auto smaller = Model(shape, fleet, tuning, speeds).Best();
+    const auto smaller = Best(shape, fleet, tuning, speeds);
     if (!smaller || !google::protobuf::util::MessageDifferencer::Equals(smaller->layout, layout))
       return enough;
   }

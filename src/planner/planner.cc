@@ -13,7 +13,6 @@
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
-#include "planner/block_sizing.h"
 #include "planner/doubts.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
@@ -23,6 +22,7 @@
 #include "planner/plan_bytes.h"
 #include "planner/sameness.h"
 #include "planner/step_list.h"
+#include "planner/streaming.h"
 #include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
 
@@ -79,7 +79,7 @@ void Adopt(Plan& plan, const JobShape& shape, const Prediction& prediction, uint
   plan.mutable_layout()->set_holds_codes(shape.coded_bytes > 0);
   plan.set_worker_scratch_bytes(prediction.scratch_bytes);
   plan.set_worker_bytes(worker_bytes);
-  *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
+  *plan.mutable_bounds() = BoundsOf(shape, plan.fleet(), plan.spec().tuning(), plan.layout());
   PlaceRuns(shape, plan);
   // Steps count their tasks in 32 bits.
   RequireFewTasks(plan, MostMatches(plan.queries()) / plan.layout().block_rows());
@@ -188,7 +188,8 @@ JobShape ShapeOf(const Plan& plan) {
       .has_index = plan.approx().has_index(),
       .may_sieve = MaySieve(plan),
       .may_spill = MaySpill(plan),
-      .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec())};
+      .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),
+      .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty()};
   return WithCodes(shape, plan, plan.layout().holds_codes());
 }
 

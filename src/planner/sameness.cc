@@ -71,8 +71,8 @@ std::string AboutStripes(const Plan& plan) {
   // The snapshot says what the base is, and the layout what came of the tuning.
   JobSpec& spec = *about.mutable_spec();
   Except(spec, {"queries", "base", "copies_folder", "copies_digest"});
-  Except(*spec.mutable_tuning(),
-         {"stripes", "copies", "block_rows", "passes", "stripe_by", "force_scratch", "opens_on_workers"});
+  Except(*spec.mutable_tuning(), {"stripes", "copies", "block_rows", "passes", "stripe_by", "force_scratch",
+                                  "opens_on_workers", "stream"});
   // Tiles bring these along. What they change in a stripe is put back below.
   Except(spec, {"exclude", "exclude_scan", "exclude_where", "keep_unmatched", "min_score", "max_distance",
                 "recall", "calibrate_on"});

@@ -292,6 +292,7 @@ struct Placer : MemoryBudget {
 
   // Blocks finish in a random order. If the queries are sorted, a worker has read only a few of them.
   double KeptQueryBytes(uint32_t workers) const {
+    if (shape.streams_queries) return sizeof(uint64_t) + (shape.excluded_pairs > 0 ? shape.pair_id_bytes : 0);
     if (shape.like.unanswered == 1) return shape.query_bytes();
     const double share = shape.like.unanswered;
     const double blocks = static_cast<double>(shape.queries) / shape.like.earlier->block_rows() / workers;
@@ -314,7 +315,8 @@ struct Placer : MemoryBudget {
     if (layout.exchanges_base() && (!shape.reads_runs || layout.passes() > 1))
       add(layout.base_on_scratch(), shape.base_rows, layout.chunk_rows(),
           shape.listings() * shape.row_bytes());
-    add(layout.queries_on_scratch(), shape.queries, layout.range_rows(),
+    const bool keeps_queries = !shape.streams_queries || shape.has_query_ids || shape.excluded_pairs > 0;
+    add(layout.queries_on_scratch(), keeps_queries ? shape.queries : 0, layout.range_rows(),
         KeptQueryBytes(workers) + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
     // Each range keeps a second copy of its sampled queries.
     if (layout.queries_on_scratch() && shape.sampled_queries > 0) {
@@ -497,8 +499,9 @@ struct Placer : MemoryBudget {
         (shape.lists > 0 || shape.has_keys ||
          (!tuning.no_prune() && static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs));
     const bool is_worth_grouping =
-        shape.like.earlier != nullptr ||
-        (shape.queries > 0 && shape.base_rows > 0 && PaysInPlan("grouped queries", has_many_queries));
+        !shape.streams_queries && !shape.streams_base &&
+        (shape.like.earlier != nullptr ||
+         (shape.queries > 0 && shape.base_rows > 0 && PaysInPlan("grouped queries", has_many_queries)));
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
     const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);

@@ -8,7 +8,7 @@ namespace nearjoin {
 
 Family OpeningSteps(), TrainingSteps(), QuerySteps(), IdCheckSteps(), BaseSteps(), DealingSteps(),
     QuarterSteps(), TallySteps(), CountingSteps(), ExclusionSteps(), CalibrationSteps(), BlockSteps(),
-    IndexSteps();
+    IndexSteps(), ScanSteps();
 
 namespace {
 
@@ -24,26 +24,25 @@ struct Families {
 };
 
 // Each family comes after those whose steps it looks for.
-const Families& FamiliesOf(bool builds_index) {
+const Families& FamiliesOf(const Plan& plan) {
   static const Families of_join{OpeningSteps(), TrainingSteps(),  CountingSteps(),    QuerySteps(),
                                 IdCheckSteps(), BaseSteps(),      DealingSteps(),     QuarterSteps(),
                                 TallySteps(),   ExclusionSteps(), CalibrationSteps(), BlockSteps()};
   static const Families of_build{OpeningSteps(), TrainingSteps(), CountingSteps(), IndexSteps()};
-  return builds_index ? of_build : of_join;
+  static const Families of_scan{QuerySteps(), IdCheckSteps(), ExclusionSteps(), ScanSteps()};
+  return plan.has_index() ? of_build : plan.layout().streamed() == BASE_TABLE ? of_scan : of_join;
 }
 
 }  // namespace
 
-const StepKind& KindOf(const Plan& plan, Step::Kind kind) {
-  return FamiliesOf(plan.has_index()).kinds.at(kind);
-}
+const StepKind& KindOf(const Plan& plan, Step::Kind kind) { return FamiliesOf(plan).kinds.at(kind); }
 
 const StepKind& KindAt(const Plan& plan, uint32_t step) { return KindOf(plan, StepAt(plan, step).kind()); }
 
-bool IsBlock(const Step& step) { return FamiliesOf(/*builds_index=*/false).kinds.at(step.kind()).is_block; }
+bool IsBlock(const Step& step) { return FamiliesOf(Plan::default_instance()).kinds.at(step.kind()).is_block; }
 
 void ListSteps(Plan& plan) {
-  for (const Family& family : FamiliesOf(plan.has_index()).in_order) {
+  for (const Family& family : FamiliesOf(plan).in_order) {
     if (family.add_steps != nullptr) family.add_steps(plan);
   }
 }

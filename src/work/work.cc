@@ -75,7 +75,7 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
     for (auto& [table, rows] : product)
       rows = rows.OnScratch(resources_.scratch,
                             is_swept && table == Selection::ROWS ? Caching::kUncached : Caching::kCached);
-    return YieldOf(std::move(product), std::move(yield.receipt));
+    yield.make_product = YieldOf(std::move(product)).make_product;
   }
   if (!StaysOnItsWorker(StepAt(plan_, task.step()))) yield.make_product = nullptr;
   return yield;

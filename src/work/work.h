@@ -12,6 +12,7 @@
 #include "index/index_input.h"
 #include "join/block.h"
 #include "join/chunk_answers.h"
+#include "join/running_answers.h"
 #include "partition/partition.h"
 #include "partition/task_io.h"
 #include "work/needs.h"
@@ -26,6 +27,7 @@ struct Yield {
   // Set if the step keeps its products in memory. The caller runs it later, once it has the finding that
   // Needs::FindingToKeep names, so that reading need not wait for the lists.
   std::function<Product(const Findings&)> make_product;
+  Batch rows = nullptr;  // Streamed queries, which are in no product.
 };
 
 struct BuiltStripe {
@@ -83,6 +85,8 @@ class Work {
   ChunkAnswers& chunk_answers(Step::Kind kind) const {
     return kind == Step::ANSWER_QUARTER ? quarter_answers_ : held_out_answers_;
   }
+  // Likewise, for a streamed base.
+  RunningAnswers& running_answers() const { return running_answers_; }
   // Of the index that the job builds.
   const IndexFiles& built_files() const { return *built_files_; }
   // Puts the product in the store or on scratch, if that is where its step keeps it.
@@ -100,6 +104,7 @@ class Work {
   mutable StripeRoom stripes_{plan_, resources_.pool};
   mutable ChunkAnswers quarter_answers_;
   mutable ChunkAnswers held_out_answers_;
+  mutable RunningAnswers running_answers_{plan_};
   std::optional<IndexReader> index_;
   std::optional<IndexFiles> built_files_;
 };

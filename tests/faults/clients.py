@@ -169,6 +169,7 @@ class Client:
         words = ["--block-rows", str(max(queries // rng.choice([4, 15, 40]), 10))]
         words += rng.choice([[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]])
         words += ["--force-scratch"] if rng.random() < self._site.scratch_share else []
+        words += rng.choice([[]] * 6 + [["--stream", "base"], ["--stream", "queries"]])
         exchange = ["--stripe-by", "lists"]
         return words + rng.choice(
             [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", *exchange], exchange]

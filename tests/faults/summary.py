@@ -17,6 +17,7 @@ OPTIONS_COUNTED = (
     "--match-on",
     "--min-workers",
     "--priority=1",
+    "--stream",
     "--stripe-by",
     "--vector-type",
     "--where",

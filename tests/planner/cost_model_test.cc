@@ -52,7 +52,8 @@ TEST(CostModel, EveryLayoutFitsItsMemoryAndItsCounters) {
     constexpr uint64_t kMaxOffset = uint64_t{1} << 31;
     ASSERT_GT(layout.block_rows(), 0);
     ASSERT_LT(layout.block_rows() * std::min<uint64_t>(shape.k, shape.base_rows), kMaxOffset);
-    ASSERT_LE(DivideUp(shape.base_rows, uint64_t{layout.stripes()} * layout.passes()), kMaxOffset);
+    const uint64_t held_rows = layout.streamed() == BASE_TABLE ? layout.chunk_rows() : shape.base_rows;
+    ASSERT_LE(DivideUp(held_rows, uint64_t{layout.stripes()} * layout.passes()), kMaxOffset);
     ASSERT_LT(layout.chunk_rows() * shape.dims * shape.value_bytes, kMaxOffset);
     ASSERT_LT(layout.range_rows() * shape.dims * shape.value_bytes, kMaxOffset);
     ASSERT_LE(prediction.memory_bytes, fleet.memory_bytes());
@@ -122,7 +123,7 @@ TEST(CostModel, NoJobThatFitsInMemoryGoesToScratchForAnElevator) {
 }
 
 TEST(CostModel, ABaseLargerThanMemoryIsSweptInPasses) {
-  const JobShape shape{.queries = 10'000, .base_rows = 20'000'000, .dims = 64, .k = 20};
+  const JobShape shape{.queries = 100'000, .base_rows = 20'000'000, .dims = 64, .k = 20};
   EXPECT_EQ(Predict(shape, FleetOf(1, 4, 64 << 10), {}).layout.passes(), 1);
   EXPECT_GE(Predict(shape, FleetOf(1, 4, 1 << 10), {}).layout.passes(), 3);
 }
@@ -265,7 +266,7 @@ TEST(CostModel, ExplainIsWithinAThirdOfTheScoringOnRealMachines) {
 }
 
 TEST(CostModel, ARefusalSaysWhatThereIs) {
-  const JobShape shape{.queries = 1000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
+  const JobShape shape{.queries = 1'000'000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
   EXPECT_THAT([&] { Predict(shape, FleetOf(2, 1, 256), {}); }, Fails(ErrorKind::kUsage, "they have 256 MiB"));
 }
 

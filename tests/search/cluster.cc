@@ -48,6 +48,8 @@ void NoteShortcutsOf(const Plan& plan) {
   NoteShortcut("kept stripes", plan.stripes_name() == plan.fleet().experience().stripes_name());
   NoteShortcut("passes", layout.passes() > 1);
   NoteShortcut("products on scratch", layout.base_on_scratch());
+  NoteShortcut("streamed base", layout.streamed() == BASE_TABLE);
+  NoteShortcut("streamed queries", layout.streamed() == QUERY_TABLE);
   NoteShortcut("index", IndexOf(plan) != nullptr);
 }
 
@@ -57,7 +59,8 @@ Cluster::Cluster(uint64_t seed) : world_(seed, nullptr), dice_(~seed) {
   world_.weather.compute_seconds = dice_.Pick({0.001, 0.01});
   world_.Add({kLeader, [](Runtime& runtime) { return MakeCoordinator(runtime, {kState}); }}, 0);
   world_.send_watchers.emplace_back([this](const sim::Machine& from, const Message& message) {
-    if (!message.peer().has_result() || --answers_to_loss_ != 0) return;
+    const bool asks_reader = message.peer().question().products().selection().table() == Selection::ANSWERS;
+    if (!(message.peer().has_result() || asks_reader) || --answers_to_loss_ != 0) return;
     world_.timeline.After(0, [this, &from] { world_.Crash(from.address); });
     world_.timeline.After(1, [this, &from] {
       if (std::ranges::count(workers_, from.address) > 0) world_.Start(from.address);
@@ -89,6 +92,7 @@ void Cluster::DrawTuning() {
   tuning_.set_stripe_by(dice_.Pick({Tuning::EITHER, Tuning::CHUNKS, Tuning::LISTS, Tuning::LISTS}));
   tuning_.set_force_scratch(dice_.Chance(0.25));
   tuning_.set_no_prune(dice_.Chance(0.1));
+  tuning_.set_stream(dice_.Chance(0.25) ? dice_.Pick({BASE_TABLE, QUERY_TABLE}) : NO_TABLE);
 }
 
 void Cluster::Write(const std::string& folder, const Files& files) {

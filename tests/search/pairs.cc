@@ -62,6 +62,8 @@ std::vector<Shortcut> Shortcuts() {
           {"stripes of chunks"},
           {"stripes of lists"},
           {"kept stripes"},
+          {"streamed queries"},
+          {"streamed base", kExact},
           {"a second deal", kBoth, {"--match-on"}},
           {"staircase", kExact, {"--match-on"}},
           {"declined staircase", kExact, {"--match-on"}},

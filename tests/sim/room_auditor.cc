@@ -5,6 +5,7 @@
 #include "plan/steps.h"
 #include "planner/index_layout.h"
 #include "planner/planner.h"
+#include "planner/streaming.h"
 #include "planner/table_placing.h"
 #include "sim/auditor.h"
 #include "sim/process.h"
@@ -28,7 +29,7 @@ uint64_t PlannedScratchBytes(const Plan& plan) {
   if (layout.stripes() == 0) return plan.worker_scratch_bytes();
   // The planner adds a stripe, and takes off a quarter of the workers.
   layout.set_stripes_per_worker(layout.max_stripes_per_worker() - 1);
-  const JobShape shape = ShapeOf(plan);
+  const JobShape shape = HeldShape(ShapeOf(plan), plan.fleet(), layout);
   return ScratchBytes({shape, plan.fleet(), plan.spec().tuning()}, layout, fewest + (fewest - 1) / 3);
 }
 

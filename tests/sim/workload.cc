@@ -200,6 +200,8 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   if (dice.Chance(approx_share)) DrawApproximation(dice, spec);
   if (dice.Chance(spec.approx() ? 0.5 : 0.08)) spec.set_index("/in/" + id + "/index");
   DrawTuning(dice, *spec.mutable_tuning());
+  if (auto aside = dice.Aside(); aside && aside->Chance(0.2))
+    spec.mutable_tuning()->set_stream(aside->Pick({BASE_TABLE, QUERY_TABLE}));
 
   // A small batch has its stripes hold an index's codes.
   auto aside = spec.index().empty() ? std::nullopt : dice.Aside();

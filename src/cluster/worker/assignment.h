@@ -17,14 +17,21 @@ class Assignment {
 
   // Null unless the task is a block that has its queries.
   Owner* owner() { return owner_ ? &*owner_ : nullptr; }
-  const std::optional<FinishedTask>& finished() const { return finished_; }
+  // Empty until it is. A block that has stood in for the reading of its queries reports that first.
+  const std::vector<FinishedTask>& finished() const { return finished_; }
 
  private:
   Detached Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
+  Future<std::vector<Batch>> Collect(JobContext& context, std::vector<Need> needs);
+  Future<Yield> Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
+                        std::vector<Batch> inputs);
+  // Before the worker meets its first chunk of a streamed base.
+  Future<> TakeQueries(JobContext& context);
+  void StandIn(const JobContext& context, Shelf& shelf, TaskId reading, Yield read);
 
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;
-  std::optional<FinishedTask> finished_;
+  std::vector<FinishedTask> finished_;
   Scope scope_;
 };
 

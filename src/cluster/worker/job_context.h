@@ -35,6 +35,7 @@ struct JobContext {
   // For the parcels that go ahead, each of which has one piece on its way: to all holders, and to each.
   Turnstile parcels_ahead{runtime, 8};
   std::map<Address, Turnstile> parcels_ahead_to;
+  Turnstile taking_queries{runtime, 1};      // Those that a streamed base meets.
   bool store_is_busy = false;
   bool loses_blocks = false;
 

@@ -5,6 +5,7 @@
 
 #include "base/arithmetic.h"
 #include "exchange/tallies.h"
+#include "work/steps/scan.h"
 
 namespace nearjoin {
 namespace {
@@ -63,9 +64,15 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
     if (product == products_.end()) continue;
     if (!product->second) return void(waiting_.emplace_back(caller, question));
     tasks.push_back(task);
+    if (table == Selection::ANSWERS) continue;
     AreTallies(table) ? tallied.push_back(*product->second) : tables.push_back(product->second->at(table));
   }
   if (tasks.empty()) return;
+  if (table == Selection::ANSWERS) {
+    return context_.calls.Give(caller, [work = context_.work, tasks, selection = question.selection()] {
+      return Reply{.rows = SelectAnswers(*work, selection), .tasks = tasks};
+    });
+  }
   if (AreTallies(table)) {
     return context_.calls.Give(caller, [tasks, tallied, ranges = question.selection()] {
       return Reply{.rows = TallyRanges(tallied, ranges), .tasks = tasks};

@@ -307,8 +307,8 @@ void WorkerJob::Describe(Heartbeat& heartbeat) const {
   for (const Duty* duty : duties_) duty->Describe(heartbeat);
   for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();
   for (const auto& [task, assignment] : assignments_) {
-    if (assignment.finished()) *heartbeat.add_finished() = *assignment.finished();
-    if (!assignment.finished()) *heartbeat.add_running() = task.ToProto();
+    for (const FinishedTask& finished : assignment.finished()) *heartbeat.add_finished() = finished;
+    if (assignment.finished().empty()) *heartbeat.add_running() = task.ToProto();
   }
 }
 

@@ -51,7 +51,7 @@ std::vector<Need> BlockNeeds(const TaskInPlan& task) {
   const Role role = RoleOf(task.plan, task.id, task.findings, queries.selection);
   std::vector<Need> needs;
   if (role.share == Role::kNone) return needs;
-  if (!role.is_narrowed_already) needs.push_back(queries);
+  if (!role.is_narrowed_already && !ReadsOwnQueries(task.plan, task.step)) needs.push_back(queries);
   if (!role.is_narrowed_already && TakesExclusions(task.plan, task.step))
     needs.push_back(ExcludedPairs(task.plan, Step::ROUTE_EXCLUSIONS, queries.selection,
                                   task.plan.bounds().block_exclusion_bytes()));

@@ -6,7 +6,10 @@ namespace nearjoin {
 namespace {
 
 void AddIdChecks(Plan& plan) {
-  AddStep(plan, Step::CHECK_IDS, plan.layout().id_partitions(), {FindStep(plan, Step::READ_QUERIES)});
+  const uint32_t reading = *FindStep(plan, Step::READ_QUERIES);
+  // Where the blocks read the queries, this comes last.
+  const Step::Urgency urgency = StepAt(plan, reading).urgency();
+  AddStep(plan, Step::CHECK_IDS, plan.layout().id_partitions(), {reading}).set_urgency(urgency);
 }
 
 std::vector<Need> ShareOfIds(const TaskInPlan& task) {

@@ -28,7 +28,11 @@ std::vector<uint32_t> FirstBlocks(const Plan& plan) {
 
 void AddQueries(Plan& plan) {
   const Layout& layout = plan.layout();
-  AddReading(plan, Step::READ_QUERIES, plan.query_ranges_size(), KeepingOf(layout.queries_on_scratch()));
+  Step& reading =
+      AddReading(plan, Step::READ_QUERIES, plan.query_ranges_size(), KeepingOf(layout.queries_on_scratch()));
+  // Blocks read streamed queries, and stand in for these tasks unless a step before them needs the products.
+  if (layout.streamed() == QUERY_TABLE && !plan.has_approx() && plan.exclusion_ranges().empty())
+    reading.set_urgency(Step::UNLESS_REPORTED);
   if (!plan.heritage().answered().empty()) {
     Step& again = AddReading(plan, Step::READ_QUERIES, plan.query_ranges_size(), Step::IN_STORE,
                              FindStep(plan, Step::TRAIN));
@@ -71,6 +75,11 @@ Batch ListedQueries(const Work& work, const Rows& queries, uint32_t range, const
   return listed;
 }
 
+Batch ByPosition(const Rows& queries) {
+  const auto positions = queries.positions();
+  return WithKeys(queries.batch, {positions.begin(), positions.end()});
+}
+
 Yield ReadQueries(const TaskRun& task) {
   const Plan& plan = task.plan;
   Receipt receipt;
@@ -85,8 +94,7 @@ Yield ReadQueries(const TaskRun& task) {
     if (plan.layout().groups_queries()) {
       product = WithCounts(ListedQueries(work, queries, range, findings, is_at_risk));
     } else {
-      const auto positions = queries.positions();
-      product.emplace(Selection::ROWS, WithKeys(queries.batch, {positions.begin(), positions.end()}));
+      product.emplace(Selection::ROWS, ByPosition(queries));
     }
     if (plan.layout().id_partitions() > 0) product.emplace(Selection::IDS, HashedIds(queries));
     if (!plan.exclusion_ranges().empty())
@@ -102,9 +110,11 @@ Yield ReadQueries(const TaskRun& task) {
       product.emplace(Selection::LOADS,
                       RouteAhead(plan, findings, listed, MostProbes(plan), work.pool()).ToBatch());
     }
+    if (plan.layout().streamed() == QUERY_TABLE) product.erase(Selection::ROWS);
     return product;
   };
-  return {std::move(receipt), make_product};
+  return {std::move(receipt), make_product,
+          plan.layout().streamed() == QUERY_TABLE ? ByPosition(queries) : nullptr};
 }
 
 // The receipt names the deal. It must be the one whose blocks are inherited.

@@ -24,6 +24,7 @@ def test_a_table_four_times_the_memory_finishes_within_it(nearjoin, tmp_path, la
     vectors = {name: rng.random((count, 64), np.float32) - 0.5 for name, count in tables.items()}
     queries, base = make_table(vectors["queries"]), make_table(vectors["base"])
     join = write_inputs(tmp_path, queries, base, row_group_size=100_000) + options
+    join += ["--passes", 1]  # So that neither table streams.
 
     report, peak = run_measured(nearjoin, *join, "-k", 3, "--memory", f"{LIMIT_MIB}M", "--threads", 4)
 

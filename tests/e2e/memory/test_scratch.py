@@ -24,6 +24,8 @@ SEEN = {(query, row) for query in range(60) for row in range(query % 3, 3000, 3)
 FORCED = ["--force-scratch", "--stripes", 3, "--block-rows", 25]
 TUNINGS = [[], [*FORCED, "--stripe-by", "chunks"], [*FORCED, "--passes", 2]]
 
+NO_STREAMING = ["--passes", 1]
+
 
 @pytest.fixture
 def scratch(tmp_path):
@@ -80,6 +82,7 @@ def test_approx_misses_the_same_rows(nearjoin, scratch, join):
 def test_values_fill_the_spare_memory_and_no_more(nearjoin, tmp_path, method):
     nearjoin.run("generate", "--out", tmp_path, "--query-rows", 2000, "--base-rows", "600k", "--dims", 256)
     join = ["join", "--queries", tmp_path / "queries", "--base", tmp_path / "base", "--threads", 1, *method]
+    join += NO_STREAMING
 
     report, peak = run_measured(nearjoin, *join, "--out", tmp_path / "tight", "--memory", "800M")
     nearjoin.run(*join, "--out", tmp_path / "roomy", "--memory", "4G")
@@ -92,7 +95,7 @@ def test_values_fill_the_spare_memory_and_no_more(nearjoin, tmp_path, method):
 def test_a_job_that_fits_nowhere_is_refused_with_both_figures(nearjoin, tmp_path, scratch):
     nearjoin.run("generate", "--out", tmp_path, "--query-rows", 10, "--base-rows", "400k", "--dims", 128)
     tables = ["--queries", tmp_path / "queries", "--base", tmp_path / "base"]
-    room = ["--memory", "160M", "--scratch", scratch, "--scratch-size", "20M"]
+    room = [*NO_STREAMING, "--memory", "160M", "--scratch", scratch, "--scratch-size", "20M"]
 
     error = nearjoin.run("join", *tables, "--out", tmp_path / "out", *room, code=USAGE).stderr
 
@@ -109,7 +112,7 @@ def test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns(nearjoin
     columns = {f"c{number}": np.arange(len(vectors)) + number for number in range(100)}
     tables = make_table(vectors[::7000]), make_table(vectors, **columns)
     join = [*write_inputs(tmp_path, *tables, row_group_size=5000), "--base-columns", ",".join(columns)]
-    join += ["-k", 1, "--threads", 2, "--memory", "200M"]
+    join += ["-k", 1, "--threads", 2, "--memory", "200M", *NO_STREAMING]
     refusal = nearjoin.run(*join, "--scratch-size", "1M", code=USAGE).stderr
 
     nearjoin.run(*join, "--scratch-size", re.search(r"needs (\d+) MiB of scratch", refusal)[1] + "M")

@@ -1,0 +1,20 @@
+// Streams the base past queries that every reader keeps.
+//
+// A task reads some chunks, and adds their best rows to its worker's RunningAnswers. Those stand for the
+// products of all its tasks, so they are made again only for the chunks of a worker that is lost. Each block
+// then asks a few readers, and more in each round, for the rows that beat its floors. It writes its result
+// once the readers that have answered have met every chunk.
+#pragma once
+
+#include "work/steps/family.h"
+
+namespace nearjoin {
+
+// A worker takes each block in turn, before its first chunk.
+std::vector<Need> NeedsOfKeptBlock(const Work& work, uint32_t block);
+void KeepBlock(const Work& work, uint32_t block, const std::vector<Batch>& inputs);
+
+// A reader's reply to a selection of ANSWERS.
+Batch SelectAnswers(const Work& work, const Selection& selection);
+
+}  // namespace nearjoin

@@ -1,0 +1,136 @@
+"""A large table streams past a small one, with no scratch."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, USAGE, wait_until
+from oracle import brute_force, make_table, read_rows, read_table, write_inputs
+from peaks import noise, run_within, texts
+
+LARGE_ROWS, DIMS = 300_000, 256
+NO_DISK = ["--threads", 2, "--scratch-size", 0]
+
+
+@pytest.fixture(scope="module")
+def large(tmp_path_factory):
+    """307 MB."""
+    path = tmp_path_factory.mktemp("large") / "large.parquet"
+    table = make_table(noise(LARGE_ROWS, DIMS), tag=np.arange(LARGE_ROWS) % 7)
+    pq.write_table(table, path, row_group_size=20_000, compression="none", use_dictionary=False)
+    yield path
+    path.unlink()
+
+
+def small(folder, rows):
+    pq.write_table(make_table(noise(rows, DIMS, seed=1), tag=np.arange(rows) % 7), folder / "small.parquet")
+    return folder / "small.parquet"
+
+
+def digest(nearjoin, out):
+    return nearjoin.json("digest", out)["digest"]
+
+
+@pytest.mark.parametrize(
+    "options", [[], ["--approx"], ["--differ-on", "tag", "--base-columns", "tag"]], ids=str
+)
+@pytest.mark.parametrize("sides", [("--queries", "--base"), ("--base", "--queries")], ids=["queries", "base"])
+def test_the_large_table_is_read_once_and_kept_nowhere(nearjoin, tmp_path, large, sides, options):
+    join = ["join", sides[0], small(tmp_path, 50), sides[1], large, "-k", 3, *options, *NO_DISK]
+    report = json.loads(run_within(nearjoin, 250, *join, "--out", tmp_path / "short", "--json").stdout)
+    assert report["bytes_read"] < 1.1 * large.stat().st_size
+    nearjoin.run(*join, "--out", tmp_path / "ample", "--memory", "4G", "--stripes", 2)
+    assert digest(nearjoin, tmp_path / "short") == digest(nearjoin, tmp_path / "ample")
+
+
+def test_streamed_queries_probe_as_kept_ones_do(nearjoin, tmp_path, large):
+    join = ["join", "--queries", large, "--base", small(tmp_path, 2000), "-k", 2, *NO_DISK]
+    join += ["--approx", "--lists", 16, "--nprobe", 2]
+    report = json.loads(run_within(nearjoin, 250, *join, "--out", tmp_path / "short", "--json").stdout)
+    assert report["method"] == "approx"
+    nearjoin.run(*join, "--out", tmp_path / "ample", "--memory", "4G", "--stripes", 2)
+    assert digest(nearjoin, tmp_path / "short") == digest(nearjoin, tmp_path / "ample")
+
+
+def test_queries_that_take_a_quarter_of_the_memory_are_not_refused(nearjoin):
+    for workers in (1, 8):
+        sizes = ["--query-rows", "170k", "--base-rows", "1.5B", "--dims", 256, "-k", 10]
+        plan = nearjoin.json("explain", *sizes, "--workers", workers, "--memory", "1G", *NO_DISK)
+        assert plan["layout"]["streamed"] == "base_table"
+
+
+@pytest.mark.parametrize("table", ["queries", "base"])
+def test_every_option_at_once_on_a_cluster(nearjoin, cluster, tmp_path, table):
+    def rows(count, seed):
+        ids = np.char.add("row", np.arange(count).astype(str))
+        vectors = noise(count, 64, seed).round()
+        return make_table(vectors, ids, key=np.arange(count) % 2, family=np.arange(count) // 3, tag=ids)
+
+    queries, base = rows(60, 1), rows(12_000, 2)
+    seen = {(row[0], row[2]) for row in brute_force(queries, base, 3, match_on=["key"])}
+    pairs = pa.table(list(zip(*seen, strict=True)), ["query_id", "base_id"])
+    pq.write_table(pairs, tmp_path / "seen.parquet")
+    join = [*write_inputs(tmp_path, queries, base), "-k", 8, "--stream", table, "--block-rows", 25]
+    join += ["--match-on", "key", "--distinct-on", "family", "--exclude", tmp_path / "seen.parquet"]
+    join += ["--min-score", 0.37, "--keep-unmatched", "--base-columns", "tag", "--query-columns", "tag"]
+    nearjoin.run(*join, "--cluster", cluster.file)
+    assert read_rows(tmp_path / "out") == brute_force(
+        queries,
+        base,
+        8,
+        match_on=["key"],
+        distinct_on=["family"],
+        exclude=seen,
+        threshold=0.37,
+        keep_unmatched=True,
+        base_columns=["tag"],
+        query_columns=["tag"],
+    )
+
+
+def test_a_repeated_id_among_streamed_queries_is_refused(nearjoin, tmp_path):
+    ids = np.arange(3000)
+    ids[-1] = 7
+    join = write_inputs(tmp_path, make_table(noise(3000, 8), ids), make_table(noise(10, 8)), "out.parquet")
+    refusal = nearjoin.run(*join, "--stream", "queries", "--block-rows", 200, code=INPUT).stderr
+    assert "query id '7' is repeated" in refusal
+    assert not (tmp_path / "out.parquet").exists()
+
+
+@pytest.mark.parametrize("table", ["queries", "base"])
+def test_skipped_rows_are_counted_once(nearjoin, tmp_path, table):
+    vectors = noise(1000, 8)
+    vectors[100:400] = np.nan
+    join = [*write_inputs(tmp_path, make_table(vectors), make_table(vectors)), "--invalid", "skip"]
+    report = nearjoin.json(*join, "--stream", table, "--block-rows", 100, "-k", 1)
+    assert (report["skipped_rows"], report["queries"], report["base_rows"]) == (600, 700, 700)
+    assert read_table(tmp_path / "out").num_rows == 700
+
+
+def test_answers_that_outgrow_the_memory_are_refused_within_it(nearjoin, tmp_path):
+    """Only the rows that the queries find have long texts."""
+    vectors, widths = noise(200_000, 16), np.full(200_000, 10)
+    widths[::100] = 100_000
+    join = write_inputs(
+        tmp_path, make_table(vectors[::100]), make_table(vectors, text=texts(widths)), row_group_size=5000
+    )
+    join += ["-k", 1, "--base-columns", "text", "--stream", "base", *NO_DISK]
+    assert "does not fit" in run_within(nearjoin, 250, *join, code=USAGE).stderr
+
+
+def test_many_readers_shuffle_little_and_a_lost_one_costs_its_share(nearjoin, start_cluster, tmp_path, large):
+    cluster = start_cluster(14, "--threads", 1, "--memory", "200M", "--scratch-size", 0)
+    join = ["join", "--queries", small(tmp_path, 3000), "--base", large, "-k", 5, "--no-prune"]
+    on_cluster = [*join, "--stream", "base", "--cluster", cluster.file]
+    calm = nearjoin.json(*on_cluster, "--out", tmp_path / "calm")
+    assert calm["shuffled_candidates"] <= 6 * 5 * 3000
+
+    job = nearjoin.json(*on_cluster, "--out", tmp_path / "hurt", "--detach")["job_id"]
+    wait_until(lambda: nearjoin.json("status", job, "--cluster", cluster.file).get("progress", 1) > 0.3)
+    cluster.kill(cluster.workers[0])
+    hurt = nearjoin.json("wait", job, "--cluster", cluster.file)
+    assert hurt["tasks_redone"] < calm["tiles"] / 2
+    nearjoin.run(*join, "--out", tmp_path / "ample", "--memory", "4G")
+    assert len({digest(nearjoin, tmp_path / out) for out in ("calm", "hurt", "ample")}) == 1
