@@ -16,6 +16,9 @@
 
 namespace nearjoin {
 
+// While a chunk of the base is read again, so many rows' codes make way for each of its rows.
+inline constexpr uint64_t kCodedRowsPerReadRow = 8;
+
 // Some slots whose values fit in memory together.
 class StripePiece {
  public:

@@ -79,13 +79,13 @@ constexpr double kSurroundingProbes = 8;
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
-// For each wave of open queries, an elevator loads a stripe for its own and for the visitors. One that loses
-// its codes is loaded for those that probe further too, and for stragglers.
-constexpr double kStopsWithCodes = 2;
-constexpr double kStopsWithoutCodes = 4;
+// For each wave of open queries, an elevator loads a stripe for the sample, for its own queries and for the
+// visitors. One that loses its codes is loaded for those that probe further too, and for stragglers.
+constexpr double kStopsWithCodes = 3;
+constexpr double kStopsWithoutCodes = 5;
 constexpr double kSieveCodePerValue = 1.4e-9;
-constexpr double kOpenShares = 1.25;  // Some workers own more blocks than others.
-constexpr double kSlowerFetches = 4;  // No spare copies serve them.
+constexpr double kOpenShares = 4.0 / 3;  // Some workers own more blocks than others, or those of lost ones.
+constexpr double kRegionsOfHolder = 2;   // A query goes to it once, and most of its stripes are neighbours.
 constexpr double kOpenStep = 0.8;
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
@@ -108,12 +108,21 @@ class Model {
       Consider({workers}, best);
       for (const bool values_on_scratch : {false, true})
         Consider({.workers = workers, .exchanges_base = true, .values_on_scratch = values_on_scratch}, best);
+      if (shape_.lists > 0)
+        Consider(
+            {.workers = workers, .exchanges_base = true, .values_on_scratch = true, .has_elevator = true},
+            best);
       if (is_tuned || workers < kFewestWorkersToThin) break;
     }
-    if (best.swept) best.swept = WithElevator(*best.swept);
-    const bool fits = best.other && best.other->layout.passes() == 1;
-    return best.swept && !fits && (!best.other || Regret(*best.swept) < Regret(*best.other)) ? best.swept
-                                                                                             : best.other;
+    // A job that fits in memory writes no scratch.
+    const bool has_one_pass = best.other && best.other->layout.passes() == 1;
+    if (!best.swept || (has_one_pass && !best.other->layout.values_on_scratch())) return best.other;
+    Prediction swept = WithElevator(*best.swept);
+    // With few queries, most single values come from spare copies.
+    const bool pays =
+        has_one_pass ? StopSeconds(swept.layout, WorkersOf(swept.layout)) < FetchSeconds(best.other->layout)
+                     : !best.other || Regret(swept) < Regret(*best.other);
+    return !best.other || PaysInPlan("elevator", pays) ? swept : best.other;
   }
 
  private:
@@ -127,8 +136,7 @@ class Model {
   // memory that the usual layout leaves, so this tries each mix.
   Prediction WithElevator(Prediction best) const {
     const Layout usual = best.layout;
-    if (!usual.has_elevator() || !usual.exchanges_base()) return best;
-    const uint32_t workers = usual.most_workers() > 0 ? usual.most_workers() : fleet_.workers();
+    const uint32_t workers = WorkersOf(usual);
     const double fewest_open = static_cast<double>(usual.blocks_per_worker()) * usual.block_rows();
     const double most_open = std::min(kOpenShares * shape_.queries / workers,
                                       fewest_open + memory_.holding_bytes / shape_.query_bytes() / 2);
@@ -137,8 +145,12 @@ class Model {
         keeps_stripes ? usual.stripes() : std::min(usual.stripes(), kStripesOfLoneCopies * workers);
     for (uint32_t stripes = usual.stripes(); stripes >= fewest;
          stripes = stripes * 7 / 8 / workers * workers) {
-      const Arrangement arrangement{workers, usual.copies(), /*exchanges_base=*/true,
-                                    /*values_on_scratch=*/true, stripes};
+      const Arrangement arrangement{workers,
+                                    usual.copies(),
+                                    /*exchanges_base=*/true,
+                                    /*values_on_scratch=*/true,
+                                    /*has_elevator=*/true,
+                                    stripes};
       for (double open = most_open;; open *= kOpenStep) {
         // The room for a deal by the sample is worth more than any of the three.
         if (auto fitted = FitElevator(arrangement, open);
@@ -154,13 +166,16 @@ class Model {
     return best;
   }
 
+  uint32_t WorkersOf(const Layout& layout) const {
+    return layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
+  }
+
   // The tables give way to the blocks.
   std::optional<Layout> FitElevator(const Arrangement& arrangement, uint64_t open_queries) const {
     MemoryBudget for_tables = memory_;
     for (uint64_t lent = 0;;) {
       auto placed = PlaceTables(for_tables, arrangement);
-      if (!placed || !placed->has_elevator() || !SizeBlocks(*placed, arrangement.workers))
-        return std::nullopt;
+      if (!placed || !SizeBlocks(*placed, arrangement.workers)) return std::nullopt;
       const uint64_t needed = OpenMore(memory_, open_queries, *placed) + RecordBytes(memory_, *placed);
       if (needed <= lent) return placed;
       if (needed >= memory_.holding_bytes) return std::nullopt;
@@ -186,14 +201,20 @@ class Model {
     return shape_.all_base_bytes() /
            std::max(1.0, std::min<double>(shape_.queries, open / (workers > 1 ? kOpenShares : 1)));
   }
+  double StopSeconds(const Layout& layout, uint32_t workers) const {
+    const double stops = std::lerp(kStopsWithoutCodes, kStopsWithCodes, CodedShare(layout));
+    return stops * SweptBytes(layout, workers) * kScratchPerByte;
+  }
   double ValueSeconds(const Layout& layout, uint32_t workers) const {
     if (!layout.has_elevator()) return FetchSeconds(layout);
-    // The disk works for all threads, and only partly while they search.
-    const double load = SweptBytes(layout, workers) * (kScratchPerByte + fleet_.threads() / kDiskBytes / 4);
-    return std::lerp(kStopsWithoutCodes * (load + CodingSeconds(SweptBytes(layout, workers))),
-                     std::min(kStopsWithCodes * load, kSlowerFetches * FetchSeconds(layout)) +
-                         CodingSeconds(shape_.all_base_bytes()) / std::max<double>(shape_.queries, 1),
-                     CodedShare(layout));
+    const double coded =
+        std::lerp(kStopsWithoutCodes * SweptBytes(layout, workers),
+                  shape_.all_base_bytes() / std::max<double>(shape_.queries, 1), CodedShare(layout));
+    // The disk works for all threads. Searches hide most of that, but not the stops for a few queries.
+    const double waits =
+        kStopsWithCodes / 4 + (kStopsWithoutCodes - kStopsWithCodes) * (1 - CodedShare(layout));
+    return StopSeconds(layout, workers) + CodingSeconds(coded) +
+           waits * SweptBytes(layout, workers) * fleet_.threads() / kDiskBytes;
   }
   double CodingSeconds(double bytes) const {
     return shape_.coded_bytes > 0 ? 0
@@ -256,9 +277,12 @@ class Model {
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
-    // A stripe is one region, so the more lists it has, the more of a query's probes stay inside it.
-    const double together = std::sqrt(std::max(1.0, shape_.lists / AllStripes(layout)));
-    return std::min(AllStripes(layout), 1 + (shape_.probes - 1) / together);
+    return RegionsProbed(AllStripes(layout));
+  }
+
+  // The more lists a region has, the more of a query's probes stay inside it.
+  double RegionsProbed(double regions) const {
+    return std::min(regions, 1 + (shape_.probes - 1) / std::sqrt(std::max(1.0, shape_.lists / regions)));
   }
 
   double TilesOfBlock(const Layout& layout) const {
@@ -276,9 +300,13 @@ class Model {
   double ShippedPerQuery(const Layout& layout, uint32_t workers) const {
     const double remote = 1 - static_cast<double>(layout.copies()) / workers;
     // Where a query meets every stripe, it goes to a holder once. Other holders take some of the tiles.
-    const double holders = Visits(layout) < AllStripes(layout) ? Visits(layout)
-                           : layout.copies() == 1              ? layout.passes() * workers
-                                                               : Visits(layout) * 2 / 3;
+    const double holders =
+        layout.has_elevator()
+            ? std::min<double>(workers,
+                               RegionsProbed(std::min(AllStripes(layout), kRegionsOfHolder * workers)))
+        : Visits(layout) < AllStripes(layout) ? Visits(layout)
+        : layout.copies() == 1                ? layout.passes() * workers
+                                              : Visits(layout) * 2 / 3;
     const double whole = kPackedShare * shape_.query_bytes() + shape_.exclusion_bytes();
     // Once an exact query has been home, it goes on as a sketch, of a byte for each value.
     const bool sketches =

@@ -152,6 +152,8 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   const double rows_if_even = static_cast<double>(largest.Room()) * layout.stripes();
   if (lightest.rows == 0 || rows_if_even > kMostUnevenness * static_cast<double>(index.table().rows()))
     return;
+  // Otherwise each tile would have to code it again.
+  if (layout.has_elevator() && largest.Room() > layout.coded_rows()) return;
 
   JobShape heaviest = shape;
   heaviest.base_rows = std::max<uint64_t>(shape.base_rows, rows_if_even / kUsualUnevenness);
@@ -162,13 +164,15 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   Tuning tuning = plan.spec().tuning();
   tuning.set_stripes(layout.stripes());
   const auto fitted =
-      PlaceTables({heaviest, fleet, tuning}, {workers, layout.copies(), true, layout.values_on_scratch()});
+      PlaceTables({heaviest, fleet, tuning},
+                  {workers, layout.copies(), true, layout.values_on_scratch(), layout.has_elevator()});
   if (!fitted || fitted->passes() > 1 || fitted->queries_on_scratch() != layout.queries_on_scratch() ||
       fitted->exclusions_on_scratch() != layout.exclusions_on_scratch())
     return;
   *layout.mutable_homes() = homely.homes();
   *layout.mutable_loans() = homely.loans();
   layout.set_loads_per_worker(layout.reads_per_worker());
+  layout.set_inbox_bytes(std::min(layout.inbox_bytes(), fitted->inbox_bytes()));
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());
   index.mutable_stripe_of_run()->Assign(stripe_of_run.begin(), stripe_of_run.end());

@@ -8,6 +8,7 @@
 
 #include "base/choices.h"
 #include "ivf/sizing.h"
+#include "join/stripe_log.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
 #include "kernel/vectors.h"
@@ -67,7 +68,7 @@ constexpr double kLargestPiecedStripe = 4.0 / 3;
 constexpr uint64_t kMostSharesHeld = 3;
 // An inbox has room for each of a worker's queries so many times, since some holders are far busier than
 // most.
-constexpr uint32_t kInboxCopies = 16;
+constexpr uint32_t kInboxCopies = 20;
 constexpr uint64_t kMostQueriesParkedInMemory = 1 << 17;  // Of one owner.
 constexpr uint64_t kInboxBufferBytes = 48 * kMiB;
 constexpr uint64_t kParkedBytesPerByte = 32;  // On scratch, for each in memory.
@@ -265,9 +266,24 @@ struct Placer : MemoryBudget {
   }
 
   uint64_t WantedInboxBytes(const Layout& layout, uint32_t workers) const {
-    const uint64_t queries = std::min(DivideUp(shape.queries, workers),
-                                      layout.has_elevator() ? UINT64_MAX : kMostQueriesParkedInMemory);
-    return RoundUp(queries * shape.query_bytes() * std::min(workers - 1, kInboxCopies), kMiB);
+    const uint64_t share = DivideUp(shape.queries, workers);
+    // On scratch a query is kept once for each stripe that it visits, and in memory once for the holder.
+    const uint64_t queries =
+        layout.has_elevator()
+            ? share * std::min(layout.stripes(), kInboxCopies) * (workers - 1) / workers
+            : std::min(share, kMostQueriesParkedInMemory) * std::min(workers - 1, kInboxCopies);
+    return RoundUp(queries * shape.query_bytes(), kMiB);
+  }
+
+  uint64_t FewestCodedRows(const Layout& layout) const {
+    return std::ceil(StripeRows(layout) * kLargestPiecedStripe);
+  }
+
+  // What the codes of so many further rows give up while chunks are read again.
+  uint64_t YieldedBytes(const Layout& layout, uint64_t rows) const {
+    if (shape.reads_runs || fleet.workers() == 1) return 0;
+    rows = std::min(rows, reads * layout.chunk_rows() * kCodedRowsPerReadRow);
+    return std::min<uint64_t>(ReadingBytes(layout), rows * CodeBytesPerRow(layout));
   }
 
   // For an elevator's codes, and for the inbox.
@@ -344,9 +360,10 @@ struct Placer : MemoryBudget {
     if (layout.base_on_scratch() && layout.queries_on_scratch())
       training -= std::min(training / 3, working_bytes);
     const uint64_t reading = ReadingBytes(layout);
-    const uint64_t beside = BuildingBytes(layout) + sweeps.memory +
-                            (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
-                            (fleet.workers() > 1 ? reading : 0);
+    const uint64_t further = layout.coded_rows() - std::min(layout.coded_rows(), FewestCodedRows(layout));
+    const uint64_t beside =
+        BuildingBytes(layout) + sweeps.memory + (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
+        (fleet.workers() > 1 ? reading : 0) - (further > 0 ? YieldedBytes(layout, further) : 0);
     if (taken + std::max({training, reading, beside}) > holding_bytes ||
         products.scratch + sweeps.scratch > fleet.scratch_bytes())
       return std::nullopt;
@@ -380,8 +397,7 @@ struct Placer : MemoryBudget {
   void ShareOutSpare(uint32_t workers, Layout& layout) const {
     if (layout.has_elevator() && layout.stripes() > 1) {
       Layout roomier = layout;
-      SetMostStripeRows(layout.most_stripe_rows() * kLargestPiecedStripe, roomier);
-      roomier.set_coded_rows(roomier.most_stripe_rows());
+      SetMostStripeRows(FewestCodedRows(layout), roomier);
       if (StripesThatFit(roomier, Survivors(workers)) > 0) layout = roomier;
     }
     if (workers > 1 && layout.exchanges_base() && (layout.has_elevator() || HasEvenBlocks(shape))) {
@@ -399,8 +415,9 @@ struct Placer : MemoryBudget {
         (HasEvenBlocks(shape) ? 0 : holding_bytes / 6);
     const uint64_t spare = std::max(SpareRoom(layout, workers).memory, kept + 1) - kept - 1;
     const uint64_t wanted = held * layout.piece_rows();
+    const uint64_t room = spare > 0 ? spare + YieldedBytes(layout, wanted) : 0;
     layout.set_coded_rows(std::clamp<uint64_t>(wanted, layout.coded_rows(),
-                                               layout.coded_rows() + spare / CodeBytesPerRow(layout)));
+                                               layout.coded_rows() + room / CodeBytesPerRow(layout)));
     layout.set_coded_rows(SizeOf("coded rows", 1, layout.coded_rows()));
     layout.set_piece_rows(SizeOf("piece", 16, layout.piece_rows()));
   }
@@ -408,7 +425,7 @@ struct Placer : MemoryBudget {
   // With two stripes on each worker, a busy stripe's holders can leave their other stripes to other workers.
   // Those do the same in turn, so the load evens out over the whole fleet.
   uint64_t StripesOf(const Arrangement& arrangement, uint32_t passes) const {
-    const auto [workers, copies, exchanges_base, values_on_scratch, stripes] = arrangement;
+    const auto [workers, copies, exchanges_base, values_on_scratch, has_elevator, stripes] = arrangement;
     if (stripes > 0) return stripes;
     if (tuning.stripes() > 0) return tuning.stripes();
     const uint64_t step =
@@ -438,7 +455,6 @@ struct Placer : MemoryBudget {
         shape.like.passes > 0 ? earlier->stripes() * earlier->passes() / passes
                               : std::clamp<uint64_t>(DivideUp(shape.base_rows, passes), 1,
                                                      std::min(StripesOf(arrangement, passes), kMaxStripes));
-    layout.set_has_elevator(arrangement.values_on_scratch && shape.lists > 0 && passes == 1);
     layout.set_passes(passes);
     layout.set_stripes(stripes);
     layout.set_stripes_per_worker(std::min(stripes, DivideUp(stripes * layout.copies(), workers)));
@@ -461,15 +477,16 @@ struct Placer : MemoryBudget {
     CutSlots(workers, layout);
     SetMostStripeRows(StripeRows(layout), layout);
     layout.set_piece_rows(layout.has_elevator() ? StripeRows(layout) : 0);
-    layout.set_coded_rows(layout.piece_rows());
+    layout.set_coded_rows(layout.has_elevator() ? FewestCodedRows(layout) : 0);
   }
 
   std::optional<Layout> Place(const Arrangement& arrangement) const {
     if (working_bytes < kMinWorkingBytes) return std::nullopt;
-    const auto [workers, copies, exchanges_base, values_on_scratch, stripes] = arrangement;
+    const auto [workers, copies, exchanges_base, values_on_scratch, has_elevator, stripes] = arrangement;
     Layout layout;
     layout.set_exchanges_base(exchanges_base);
     layout.set_values_on_scratch(values_on_scratch);
+    layout.set_has_elevator(has_elevator);
     layout.set_copies(copies);
     layout.set_reads_per_worker(reads);
     const double check_bytes = working_bytes / (2.0 * reads);
@@ -505,8 +522,9 @@ struct Placer : MemoryBudget {
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
     const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);
-    const uint32_t most_passes =
-        stripes == 0 && (copies == 1 || tuning.copies() > 0) ? kMaxPasses : fewest_passes;
+    const uint32_t most_passes = has_elevator                         ? 1
+                                 : copies == 1 || tuning.copies() > 0 ? kMaxPasses
+                                                                      : fewest_passes;
     for (uint32_t passes = std::max(fewest_passes, shape.like.passes);
          !found && exchanges_base && passes <= most_passes; passes += 1 + passes / 16)
       found = fits(passes, true);
@@ -529,7 +547,7 @@ struct Placer : MemoryBudget {
 std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement& arrangement) {
   Placer placer{budget};
   auto usual = placer.Place(arrangement);
-  if (!usual || usual->passes() == 1 || arrangement.workers == 1) return usual;
+  if ((usual ? usual->passes() == 1 : !arrangement.has_elevator) || arrangement.workers == 1) return usual;
   if (!arrangement.values_on_scratch) {
     // A worker has room for one stripe more than its share, so smaller ones leave more for the base.
     for (placer.fineness = 2; placer.fineness <= 4; placer.fineness *= 2) {

@@ -16,6 +16,7 @@ struct Arrangement {
   uint32_t copies = 1;
   bool exchanges_base = false;
   bool values_on_scratch = false;
+  bool has_elevator = false;
   uint32_t stripes = 0;  // If not 0, in place of the usual number.
 };
 

@@ -9,6 +9,20 @@
 #include "plan/spec.h"
 
 namespace nearjoin {
+namespace {
+
+// The rows that were found for the tile have all beaten its floors.
+TileInput WithFloorsOf(const Candidates& found, uint32_t k, TileInput tile) {
+  const Floors floors = FloorsOf(found, k, tile.floors.merits());
+  for (int query = 0; query < floors.merits_size(); ++query) {
+    if (floors.merits(query) == tile.floors.merits(query)) continue;
+    tile.floors.set_merits(query, floors.merits(query));
+    tile.floors.set_id_keys(query, floors.id_keys(query));
+  }
+  return tile;
+}
+
+}  // namespace
 
 void StripeRoom::CodeForGood(const StripeLog& stripe, const Findings& findings) {
   std::vector<Batch> loaded(stripe.slots().size());
@@ -23,6 +37,18 @@ void StripeRoom::Adopt(const StripeLog& stripe) {
   }
 }
 
+std::shared_ptr<void> StripeRoom::MakeWayForRead() {
+  if (!plan_.layout().has_elevator()) return nullptr;
+  const auto count = [this](int more) {
+    const std::lock_guard lock(mutex_);
+    reads_ += more;
+  };
+  count(1);
+  std::shared_ptr<void> read(this, [count](void* /*room*/) { count(-1); });
+  DropCodes(nullptr, {});
+  return read;
+}
+
 // The first piece is full, so it is the one whose values stay.
 void StripeRoom::Open(const StripeLog& stripe, const Findings& findings) {
   if (!plan_.layout().has_elevator()) return;
@@ -33,30 +59,31 @@ void StripeRoom::Open(const StripeLog& stripe, const Findings& findings) {
   });
 }
 
-Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings,
-                          const std::function<Scored(const Stripe&)>& search) {
+Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile,
+                          const std::function<Scored(const Stripe&, const TileInput&)>& search) {
   NoteShortcut("pieces", stripe.pieces().size() > 1);
-  std::optional<Scored> all;
-  for (const Piece& piece : stripe.pieces()) {
+  const auto search_in = [&](const Piece& piece, const TileInput& input) {
     std::optional<Scored> scored = gate_.Together([&] {
       const auto codes = piece->codes();
-      return codes ? std::optional(search(*codes)) : std::nullopt;
+      return codes ? std::optional(search(*codes, input)) : std::nullopt;
     });
-    if (!scored) scored = gate_.Alone([&] { return search(*Load(stripe, piece, findings)); });
-    if (all) {
-      const PartialCandidates more{CountUpTo(all->candidates.queries()), std::move(scored->candidates)};
-      all->candidates = Merge(all->candidates, {&more, 1}, NeighboursSought(plan_.spec()));
-      all->pairs += scored->pairs;
-    } else {
-      all = std::move(scored);
-    }
+    return scored ? *std::move(scored)
+                  : gate_.Alone([&] { return search(*Load(stripe, piece, findings), input); });
+  };
+  const uint32_t k = NeighboursSought(plan_.spec());
+  Scored all = search_in(stripe.pieces().front(), tile);
+  for (const Piece& piece : stripe.pieces().subspan(1)) {
+    Scored scored = search_in(piece, WithFloorsOf(all.candidates, k, tile));
+    const PartialCandidates more{CountUpTo(tile.queries.size()), std::move(scored.candidates)};
+    all.candidates = Merge(all.candidates, {&more, 1}, k);
+    all.pairs += scored.pairs;
   }
-  return *std::move(all);
+  return all;
 }
 
 std::shared_ptr<const Stripe> StripeRoom::Load(const StripeLog& stripe, const Piece& piece,
                                                const Findings& findings) {
-  MakeRoomForCodes(stripe, piece);
+  DropCodes(piece, stripe.pieces());
   if (loaded_.lock() != piece) {
     loaded_.reset();
     // The new values take these pages, since fresh ones cost more than reading does.
@@ -70,26 +97,31 @@ std::shared_ptr<const Stripe> StripeRoom::Load(const StripeLog& stripe, const Pi
   return codes;
 }
 
-// A sweep comes back last to the stripe that it has just left, so that one's codes go first.
-void StripeRoom::MakeRoomForCodes(const StripeLog& stripe, const Piece& piece) {
+// A sweep comes back last to the stripe that it has just left, so that one's codes go first. Those of the
+// present stop stay.
+void StripeRoom::DropCodes(const Piece& next, std::span<const Piece> dear) {
+  const Layout& layout = plan_.layout();
   std::vector<Piece> coded;
   const std::lock_guard lock(mutex_);
-  uint64_t rows = piece->weight();
+  const Piece present = next || coded_.empty() ? next : coded_.back().lock();
+  const uint64_t lent = reads_ * layout.chunk_rows() * kCodedRowsPerReadRow;
+  uint64_t rows = lent + (present ? present->weight() : 0);
   for (const auto& known : coded_) {
     Piece other = known.lock();
-    if (!other || other == piece) continue;
+    if (!other || other == present) continue;
     rows += other->weight();
     coded.push_back(std::move(other));
   }
-  std::ranges::stable_partition(
-      coded, [&](const Piece& other) { return std::ranges::count(stripe.pieces(), other) > 0; });
-  for (; rows > plan_.layout().coded_rows() && !coded.empty(); coded.pop_back()) {
+  std::ranges::stable_partition(coded,
+                                [&](const Piece& other) { return std::ranges::count(dear, other) > 0; });
+  const uint64_t most = std::max(layout.coded_rows(), lent > 0 ? lent + layout.most_stripe_rows() : 0);
+  for (; rows > most && !coded.empty(); coded.pop_back()) {
     NoteShortcut("dropped codes");
     coded.back()->DropCodes();
     rows -= coded.back()->weight();
   }
   coded_.assign(coded.begin(), coded.end());
-  coded_.push_back(piece);
+  if (present) coded_.push_back(present);
 }
 
 }  // namespace nearjoin

@@ -26,18 +26,22 @@ class StripeRoom {
   // Counts the codes that an earlier job has left in the stripe.
   void Adopt(const StripeLog& stripe);
 
+  // Drops codes to make room for reading a chunk of the base, until the result is destroyed.
+  std::shared_ptr<void> MakeWayForRead();
+
   // A stop: codes the stripe if need be, and loads its values.
   void Open(const StripeLog& stripe, const Findings& findings);
   // Merges what `search` finds in each piece. It loads those that have no codes.
-  Scored Search(const StripeLog& stripe, const Findings& findings,
-                const std::function<Scored(const Stripe&)>& search);
+  Scored Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile,
+                const std::function<Scored(const Stripe&, const TileInput&)>& search);
 
  private:
   using Piece = std::shared_ptr<StripePiece>;
 
   // The caller is alone.
   std::shared_ptr<const Stripe> Load(const StripeLog& stripe, const Piece& piece, const Findings& findings);
-  void MakeRoomForCodes(const StripeLog& stripe, const Piece& piece);
+  // Drops codes until those of `next`, which may be null, fit. Those of `dear` pieces go last.
+  void DropCodes(const Piece& next, std::span<const Piece> dear);
 
   const Plan& plan_;
   Pool& pool_;
@@ -45,8 +49,9 @@ class StripeRoom {
   SoloGate gate_;
   std::weak_ptr<StripePiece> loaded_;
   std::shared_ptr<const LoadedVectors> values_;
-  std::mutex mutex_;
-  std::vector<std::weak_ptr<StripePiece>> coded_;  // The latest to be loaded is last. The mutex guards it.
+  std::mutex mutex_;  // It guards the rest.
+  uint64_t reads_ = 0;
+  std::vector<std::weak_ptr<StripePiece>> coded_;  // The latest to be loaded is last.
 };
 
 }  // namespace nearjoin

@@ -25,6 +25,7 @@ Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Ba
                 uint64_t attempt, bool is_at_risk) const {
   const StepKind& kind = KindAt(plan_, task.step());
   Require(kind.run != nullptr, "a task that is not a block");
+  const auto way = kind.kind == Step::READ_BASE ? stripes_.MakeWayForRead() : nullptr;
   const auto run_in = [&](ReadingRoom& room) {
     const TaskRun run{{plan_, needs_, task, findings}, *this, inputs, attempt, is_at_risk, room};
     const bool is_known = run.known() && !run.input() && !kind.runs_if_known;
@@ -160,8 +161,9 @@ Scored Work::Score(const StripeLog& stripe, const Findings& findings, Step::Kind
     from_store += counters.bytes_read();
     from_cache += counters.bytes_from_cache();
   };
-  Scored scored = stripes_.Search(
-      stripe, findings, [&](const Stripe& piece) { return piece.Score(plan_, kind, tile, threads, fetch); });
+  Scored scored = stripes_.Search(stripe, findings, tile, [&](const Stripe& piece, const TileInput& input) {
+    return piece.Score(plan_, kind, input, threads, fetch);
+  });
   scored.fetched.set_bytes_read(from_store);
   scored.fetched.set_bytes_from_cache(from_cache);
   return scored;

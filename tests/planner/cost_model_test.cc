@@ -99,7 +99,7 @@ TEST(CostModel, AnElevatorAndItsOpenBlocksFitTheMemory) {
   EXPECT_GT(elevators, 30);
 }
 
-TEST(CostModel, OnlyQueriesThatProbeGetAnElevator) {
+TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
   const Fleet fleet = FleetOf(600, 1, 4096);
   JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
   const Layout layout = Predict(shape, fleet, {}).layout;
@@ -109,6 +109,7 @@ TEST(CostModel, OnlyQueriesThatProbeGetAnElevator) {
 
   EXPECT_GE(uint64_t{layout.blocks_per_worker()} * layout.block_rows() * fleet.workers(), shape.queries);
   EXPECT_GT(layout.inbox_bytes(), 0);
+  EXPECT_FALSE(Predict(ProbingShape(1'000'000, shape.base_rows, 256, 20), fleet, {}).layout.has_elevator());
   shape.lists = 0;
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
 }
