@@ -30,6 +30,7 @@ struct Options {
   uint32_t k = 20;
   float margin = 1.5;
   size_t batch = 20000;
+  size_t checked = 0;
   int repeats = 3;
   std::string only;
   std::string target = SupportedTargets().front();
@@ -150,6 +151,35 @@ Stripe CachedStripe(const Options& options) {
   return stripe;
 }
 
+// Of the rows that a search without caps finds for some of the queries, the share that the sieve loses.
+double LostShare(const Options& options, const Matrix& queries, const Shard& shard, const Visitors& visitors) {
+  const size_t step = DivideUp(queries.rows, options.checked);
+  Visitors some;
+  for (size_t query = 0; query < queries.rows; query += step) {
+    Append(queries.Slice(query, 1), some.values);
+    some.lists.insert(some.lists.end(), &visitors.lists[visitors.offsets[query]],
+                      visitors.lists.data() + visitors.offsets[query + 1]);
+    some.offsets.push_back(some.lists.size());
+    some.floors.push_back(visitors.floors[query]);
+  }
+  Pool this_thread;
+  Search search{{some.values.data(), some.floors.size(), queries.dims},
+                options.k,
+                some.floors,
+                {some.offsets, some.lists}};
+  const Hits all = shard.Find(search, this_thread);
+  search.margin = options.margin;
+  const Hits sieved = shard.Find(search, this_thread);
+  double lost = 0;
+  for (size_t query = 0; query < some.floors.size(); ++query) {
+    const std::span found(sieved.rows.data() + sieved.offsets[query],
+                          sieved.rows.data() + sieved.offsets[query + 1]);
+    for (size_t hit = all.offsets[query]; hit < all.offsets[query + 1]; ++hit)
+      lost += std::ranges::count(found, all.rows[hit]) == 0;
+  }
+  return lost / std::max<double>(all.rows.size(), 1);
+}
+
 void Time(const Options& options, const Stripe& stripe, const Shard& shard, std::string_view name,
           const Visitors& visitors) {
   const Matrix queries = stripe.Over(visitors.values);
@@ -180,17 +210,22 @@ void Time(const Options& options, const Stripe& stripe, const Shard& shard, std:
   const auto visits = static_cast<double>(visitors.lists.size());
   std::cout << std::format(
       "{}: {} queries, {:.1f} visits of {:.0f} rows each; {:.2f} to {:.2f} us a query, {:.0f} ns a visit, "
-      "{:.3f} ns a pair; digest {:04x}\n",
+      "{:.3f} ns a pair; lost {:.2f}%; digest {:04x}\n",
       name, queries.rows, visits / queries.rows, pairs / visits, best / 1e3 / queries.rows,
-      worst / 1e3 / queries.rows, best / visits, best / pairs, digest & 0xFFFF);
+      worst / 1e3 / queries.rows, best / visits, best / pairs,
+      options.checked > 0 ? 100 * LostShare(options, queries, shard, visitors) : 0, digest & 0xFFFF);
 }
 
 void Run(const Options& options) {
   ForceTarget(options.target);
   const Stripe stripe = CachedStripe(options);
-  Pool pool(4);
+  Pool this_thread;
+  const std::clock_t start = std::clock();
   const Shard shard(InputOf(stripe.Over(stripe.values), stripe.list_of_row, stripe.Over(stripe.centroids)),
-                    pool);
+                    this_thread);
+  std::cout << std::format("coding: {} rows, {:.0f} ns a row\n", stripe.list_of_row.size(),
+                           1e9 / CLOCKS_PER_SEC * static_cast<double>(std::clock() - start) /
+                               static_cast<double>(stripe.list_of_row.size()));
   Time(options, stripe, shard, "home", stripe.home);
   Time(options, stripe, shard, "away", stripe.away);
 }
@@ -212,6 +247,7 @@ int main(int argc, char** argv) {
   app.add_option("-k", options.k)->check(CLI::PositiveNumber);
   app.add_option("--margin", options.margin);
   app.add_option("--batch", options.batch, "Queries in one search")->check(CLI::PositiveNumber);
+  app.add_option("--checked", options.checked, "Count what the caps lose of so many queries' rows");
   app.add_option("--repeats", options.repeats)->check(CLI::PositiveNumber);
   app.add_option("--only", options.only)->check(CLI::IsMember({"home", "away"}));
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
