@@ -11,11 +11,7 @@ target_link_libraries(share_bench PRIVATE nearjoin_cli)
 add_executable(route_bench route.cc)
 target_link_libraries(route_bench PRIVATE nearjoin_ivf)
 
-add_executable(sieve_bench sieve.cc dense_tile.cc)
-find_package(Eigen3 REQUIRED NO_MODULE)
-target_link_libraries(sieve_bench PRIVATE Eigen3::Eigen)
-target_compile_definitions(sieve_bench PRIVATE
-  "HWY_DISABLED_TARGETS=(~(HWY_AVX3_ZEN4|HWY_AVX2|HWY_SSE2|HWY_NEON_WITHOUT_AES|HWY_EMU128|HWY_SCALAR))")
+add_executable(sieve_bench sieve.cc)
 target_include_directories(sieve_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(sieve_bench PRIVATE nearjoin_kernel nearjoin_table CLI11::CLI11)
 add_executable(count_bench count.cc)

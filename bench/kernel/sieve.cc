@@ -11,7 +11,6 @@
 #include "base/hash.h"
 #include "base/huge_pages.h"
 #include "base/ragged.h"
-#include "kernel/dense_tile.h"
 #include "kernel/first_rows.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
@@ -32,7 +31,6 @@ struct Options {
   float margin = 1.5;
   size_t batch = 20000;
   size_t checked = 0;
-  size_t axes = 0;
   int repeats = 3;
   std::string only;
   std::string target = SupportedTargets().front();
@@ -154,8 +152,7 @@ Stripe CachedStripe(const Options& options) {
 }
 
 // Of the rows that a search without caps finds for some of the queries, the share that the sieve loses.
-double LostShare(const Options& options, const Matrix& queries, const Shard& shard, const DenseTile* tile,
-                 const Visitors& visitors) {
+double LostShare(const Options& options, const Matrix& queries, const Shard& shard, const Visitors& visitors) {
   const size_t step = DivideUp(queries.rows, options.checked);
   Visitors some;
   for (size_t query = 0; query < queries.rows; query += step) {
@@ -172,12 +169,7 @@ double LostShare(const Options& options, const Matrix& queries, const Shard& sha
                 {some.offsets, some.lists}};
   const Hits all = shard.Find(search, this_thread);
   search.margin = options.margin;
-  // The tile ranks by bytes, so it gets a few more rows and a lower floor to make up for their errors.
-  if (tile != nullptr) {
-    search.k += 2;
-    for (double& floor : some.floors) floor -= 0.001;
-  }
-  const Hits sieved = tile != nullptr ? tile->Find(search) : shard.Find(search, this_thread);
+  const Hits sieved = shard.Find(search, this_thread);
   double lost = 0;
   for (size_t query = 0; query < some.floors.size(); ++query) {
     const std::span found(sieved.rows.data() + sieved.offsets[query],
@@ -188,8 +180,8 @@ double LostShare(const Options& options, const Matrix& queries, const Shard& sha
   return lost / std::max<double>(all.rows.size(), 1);
 }
 
-void Time(const Options& options, const Stripe& stripe, const Shard& shard, const DenseTile* tile,
-          std::string_view name, const Visitors& visitors) {
+void Time(const Options& options, const Stripe& stripe, const Shard& shard, std::string_view name,
+          const Visitors& visitors) {
   const Matrix queries = stripe.Over(visitors.values);
   if (queries.rows == 0 || (!options.only.empty() && options.only != name)) return;
   Pool this_thread;
@@ -202,12 +194,12 @@ void Time(const Options& options, const Stripe& stripe, const Shard& shard, cons
     for (size_t first = 0; first < queries.rows; first += batch) {
       const size_t count = std::min(batch, queries.rows - first);
       const std::clock_t start = std::clock();
-      const Search search{queries.Slice(first, count),
-                          options.k,
-                          std::span(visitors.floors).subspan(first, count),
-                          {std::span(visitors.offsets).subspan(first, count + 1), visitors.lists},
-                          options.margin};
-      const Hits hits = tile != nullptr ? tile->Find(search) : shard.Find(search, this_thread);
+      const Hits hits = shard.Find({queries.Slice(first, count),
+                                    options.k,
+                                    std::span(visitors.floors).subspan(first, count),
+                                    {std::span(visitors.offsets).subspan(first, count + 1), visitors.lists},
+                                    options.margin},
+                                   this_thread);
       nanoseconds += 1e9 / CLOCKS_PER_SEC * static_cast<double>(std::clock() - start);
       pairs += static_cast<double>(hits.pairs);
       for (const uint32_t row : hits.rows) digest = Hash(row, digest);
@@ -221,7 +213,7 @@ void Time(const Options& options, const Stripe& stripe, const Shard& shard, cons
       "{:.3f} ns a pair; lost {:.2f}%; digest {:04x}\n",
       name, queries.rows, visits / queries.rows, pairs / visits, best / 1e3 / queries.rows,
       worst / 1e3 / queries.rows, best / visits, best / pairs,
-      options.checked > 0 ? 100 * LostShare(options, queries, shard, tile, visitors) : 0, digest & 0xFFFF);
+      options.checked > 0 ? 100 * LostShare(options, queries, shard, visitors) : 0, digest & 0xFFFF);
 }
 
 void Run(const Options& options) {
@@ -234,13 +226,8 @@ void Run(const Options& options) {
   std::cout << std::format("coding: {} rows, {:.0f} ns a row\n", stripe.list_of_row.size(),
                            1e9 / CLOCKS_PER_SEC * static_cast<double>(std::clock() - start) /
                                static_cast<double>(stripe.list_of_row.size()));
-  std::unique_ptr<DenseTile> tile;
-  if (options.axes > 0)
-    tile = std::make_unique<DenseTile>(
-        InputOf(stripe.Over(stripe.values), stripe.list_of_row, stripe.Over(stripe.centroids)), options.axes,
-        options.margin);
-  Time(options, stripe, shard, tile.get(), "home", stripe.home);
-  Time(options, stripe, shard, tile.get(), "away", stripe.away);
+  Time(options, stripe, shard, "home", stripe.home);
+  Time(options, stripe, shard, "away", stripe.away);
 }
 
 }  // namespace
@@ -261,7 +248,6 @@ int main(int argc, char** argv) {
   app.add_option("--margin", options.margin);
   app.add_option("--batch", options.batch, "Queries in one search")->check(CLI::PositiveNumber);
   app.add_option("--checked", options.checked, "Count what the caps lose of so many queries' rows");
-  app.add_option("--axes", options.axes, "Time the dense tile on so many axes, a multiple of 32");
   app.add_option("--repeats", options.repeats)->check(CLI::PositiveNumber);
   app.add_option("--only", options.only)->check(CLI::IsMember({"home", "away"}));
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
