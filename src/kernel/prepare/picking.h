@@ -19,13 +19,17 @@ struct Picking {
   }
   constexpr size_t PicksOf(size_t stride) const { return PicksOf(stride, 0) + PicksOf(stride, 1); }
 
-  float least[2];        // In root mean squares.
-  size_t sixteenths[2];  // Of all coordinates: about as many as pass, if they are normal.
-  float slope;           // Signs overstate a small product, by more the larger the picked coordinates are.
+  // Signs overstate a small product, by more the larger the picked coordinates are.
+  constexpr float SlopeOf(size_t stride) const {
+    return 0.555F + 0.68F * static_cast<float>(PicksOf(stride)) / static_cast<float>(SignedDims(stride));
+  }
+
+  size_t sixteenths[2];  // Of all coordinates.
+  int corrections;       // Of the bars that they must pass, so that they fill their room.
 };
 
-// Near a query so many rows pass that a better guess repays more picks.
-inline constexpr Picking kFarPicking{{1.1F, 1.9F}, {3, 1}, 0.73F};
-inline constexpr Picking kNearPicking{{0.55F, 1.3F}, {6, 3}, 0.94F};
+// Near a query so many rows pass that a better guess repays more picks. But those are made for each list.
+inline constexpr Picking kFarPicking{{3, 1}, 2};
+inline constexpr Picking kNearPicking{{6, 3}, 1};
 
 }  // namespace nearjoin::kernel

@@ -69,12 +69,18 @@ void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoin
   for (const uint32_t index : indices) {
     QueryFacts& query = queries.facts[index];
     if (query.kind != QueryFacts::Kind::kFiltered || query.code.values != nullptr) continue;
-    query.code = RoundQuery(space, queries.point(index), query.length, queries.code(index), errors.data());
-    if (query.sievable)
-      query.picked = PickCoordinates(kFarPicking, queries.point(index), query.length, space.stride(),
-                                     queries.picks_of(index));
+    const float* point = queries.point(index);
+    if (query.sievable) {
+      query.code = RoundSteadily(point, query.length, space.stride(), queries.code(index));
+      query.code.offset = OffsetPerCode(space) * query.code.sum;
+      query.picked =
+          PickCoordinates(kFarPicking, query.code, query.length, space.stride(), queries.picks_of(index));
+    }
+    // Short sums need a coarser code.
+    if (!query.sievable || HasShortSums(space.vnni()))
+      query.code = RoundQuery(space, point, query.length, queries.code(index), errors.data());
     if (space.prefixes().empty()) continue;
-    SplitQuery(queries.point(index), errors.data(), query.code.values, space, queries.prefixes[index]);
+    SplitQuery(point, errors.data(), query.code.values, space, queries.prefixes[index]);
   }
 }
 
@@ -96,7 +102,6 @@ QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest
       facts(size()),
       points(size() * stride),
       codes(size() * code_stride()),
-      picks(size() * picks_stride),
       prefixes(space.prefixes().empty() ? 0 : size()) {
   const Vectors vectors({&stored, 1});
   pool.ParallelRanges(size(), kBatch, [&](size_t begin, size_t end) {

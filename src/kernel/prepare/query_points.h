@@ -67,10 +67,11 @@ struct QueryPoints {
 
   size_t size() const { return stored.rows; }
   float* point(size_t query) const { return &points[query * stride]; }
-  int8_t* code(size_t query) const { return &codes[query * code_stride()]; }
-  uint16_t* picks_of(size_t query) const { return &picks[query * picks_stride]; }
+  // A query's picks and its code lie side by side.
+  uint16_t* picks_of(size_t query) const { return reinterpret_cast<uint16_t*>(&codes[query * code_stride()]); }
+  int8_t* code(size_t query) const { return reinterpret_cast<int8_t*>(picks_of(query) + picks_stride); }
   // Room for any form of code. An odd number of cache lines spreads the codes' prefixes over the cache.
-  size_t code_stride() const { return (DivideUp(2 * stride, kCacheLine) | 1) * kCacheLine; }
+  size_t code_stride() const { return (DivideUp(2 * (picks_stride + stride), kCacheLine) | 1) * kCacheLine; }
 
   Matrix stored;
   size_t stride;
@@ -79,7 +80,6 @@ struct QueryPoints {
   Array<QueryFacts> facts;
   Array<float> points;
   Array<int8_t> codes;
-  Array<uint16_t> picks;
   Array<QueryPrefixes> prefixes;  // Empty if nothing is screened.
 };
 

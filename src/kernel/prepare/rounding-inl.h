@@ -110,16 +110,17 @@ HWY_INLINE float LongestHalfSquared(const float* point, size_t stride) {
   return hn::ReduceMax(d, longest);
 }
 
-// The finest scale at which a point's codes stay in range. It is never so small that the product of two
-// scales, or of their inverses, leaves float32.
+// The product of two scales, or of their inverses, never leaves float32.
+inline constexpr float kFinestScale = 0x1p-50F;
+
+// The finest scale at which a point's codes stay in range.
 HWY_INLINE float ScaleFor(const Space& space, const float* point, float length, CodeRange range) {
-  constexpr float kFinest = 0x1p-50F;
-  if (space.wide()) return std::max(kFinest, length / kWideCodeLength);
+  if (space.wide()) return std::max(kFinestScale, length / kWideCodeLength);
   const Floats d;
   auto largest = hn::Zero(d);
   for (size_t dim = 0; dim < space.stride(); dim += kLanes)
     largest = hn::Max(largest, hn::Abs(hn::Load(d, point + dim)));
-  const float scale = std::max(kFinest, hn::ReduceMax(d, largest) / range.largest);
+  const float scale = std::max(kFinestScale, hn::ReduceMax(d, largest) / range.largest);
   if (!HasShortSums(space.vnni())) return scale;
   return std::max(scale, Length(LongestHalfSquared(point, space.stride())) / range.longest_half);
 }

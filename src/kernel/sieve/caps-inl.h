@@ -43,9 +43,10 @@ HWY_INLINE Anchor AnchorOfSigns(const Space& space, const QueryFacts& query, con
 
 // A query, as it is seen from a cell's centre.
 struct Bearing {
-  // At the centre's anchor, it writes the query's point less the centre to `offset`, and its picks to `room`.
-  HWY_INLINE void Take(const PreparedShard& shard, const QueryPoints& queries, uint32_t index, uint32_t cell,
-                       float centre_term, float* offset, uint16_t* room) {
+  // Returns the query's code at the anchor. At the centre's, it writes the query's point less the centre to
+  // `offset`, that code's values to `values`, and its picks to `room`.
+  HWY_INLINE QueryCode Take(const PreparedShard& shard, const QueryPoints& queries, uint32_t index, uint32_t cell,
+                       float centre_term, float* offset, int8_t* values, uint16_t* room) {
     const Space& space = shard.space;
     const size_t stride = space.stride();
     const QueryFacts& query = queries.facts[index];
@@ -56,11 +57,13 @@ struct Bearing {
     is_near = IsNear(query, squares);
     const Picking& picking = is_near ? kNearPicking : kFarPicking;
     Picked picked = query.picked;
+    QueryCode code = query.code;
     if (anchor == kCentre) {
       Subtract(queries.point(index), &shard.packed.centres[cell * stride], stride, offset);
       if (dot) squares = SteadyProduct(offset, offset, stride);
       length = std::sqrt(squares);
-      picked = PickCoordinates(picking, offset, length, stride, room);
+      code = RoundSteadily(offset, Length(squares), stride, values);
+      picked = PickCoordinates(picking, code, length, stride, room);
     }
     picks = anchor == kCentre ? room : queries.picks_of(index);
     first_twice = picking.PicksOf(stride, 0);
@@ -73,7 +76,7 @@ struct Bearing {
         2 * space.Drift(distance + centre_length) + (dot ? space.rounding() * centre_length : 0);
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
-    const float slope = picking.slope * length;
+    const float slope = picking.SlopeOf(stride) * length;
     weight = static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
     const float share = slope / weight;
     few = kFewShare * weight;
@@ -86,6 +89,7 @@ struct Bearing {
       whole = reach = step = deviation = 0;
     }
     inverse_step = 1 / step;
+    return code;
   }
 
   // After Take. A row that equals the query then counts as parallel, so that its cap is a true upper bound.

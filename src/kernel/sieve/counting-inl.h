@@ -54,25 +54,23 @@ struct alignas(kPlaneBytes) Plane {
 
 using PanelsOfBits = std::array<uint64_t, kBlockPanels>;
 
-// The digits of a count, lowest first, and then one more that counts 1.
-inline constexpr size_t kCountPlanes = kCountDigits + 1;
-using CountVectors = std::array<WordVector, kCountPlanes>;
-
+// A count starts so high that it overflows its digits just when it exceeds its word's limit.
 struct Counts {
-  // Of a vector of rows.
+  // Of a vector of rows that are within their limits.
   HWY_INLINE hn::Vec<Ints> Of(WordVector rows) const {
     const Words d;
     const WordVector bits = hn::Shl(hn::Set(d, 1), hn::And(rows, hn::Set(d, kWordRows - 1)));
-    WordVector counts = hn::Zero(d);
-#pragma unroll
-    for (size_t i = 0; i < kCountPlanes; ++i) {
-      counts = hn::MaskedAddOr(counts, hn::TestBit(ByWord(planes[i].words, rows), bits), counts,
-                               hn::Set(d, 1 << i % kCountDigits));
-    }
+    WordVector counts = hn::BitCast(d, ByWord(limits, rows));
+    WordVector worth = hn::Set(d, 1);
+#pragma nounroll
+    for (size_t i = 0; i < digits; ++i, worth = hn::Add(worth, worth))
+      counts = hn::MaskedSubOr(counts, hn::Not(hn::TestBit(ByWord(planes[i].words, rows), bits)), counts, worth);
     return hn::BitCast(Ints(), counts);
   }
 
-  Plane planes[kCountPlanes];
+  alignas(kPlaneBytes) int32_t limits[kBlockWords];
+  Plane planes[kCountDigits];  // The lowest first.
+  size_t digits;
 };
 
 // Adds a and b, or a and not b, to the sum. Returns the carry.
@@ -94,16 +92,18 @@ HWY_INLINE WordVector PlaneOf(const char* planes, uint16_t pick) {
 }
 
 #if HWY_TARGET == HWY_AVX3
-// Adds a step of picks to four digits, and returns the carry. With one sum for the lowest digit, each adder
-// would wait for the one before.
-HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits,
-                              WordVector& also_lowest) {
-  const auto twos = [&](WordVector& sum, size_t i) HWY_ATTR {
-    return AddBits<true>(sum, PlaneOf(planes, step[i]), PlaneOf(planes, step[kHalfStep + i]));
+// Adds a step of picks to four digits, and returns the carry. Half of them have a sum of their own, or else
+// each adder would wait for the one before.
+HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits) {
+  WordVector own = PlaneOf(planes, step[kHalfStep - 1]);
+  const auto twos = [&](size_t i) HWY_ATTR {
+    return AddBits<true>(i % 2 == 0 || i == kHalfStep - 1 ? digits[0] : own,
+                         i == kHalfStep - 1 ? own : PlaneOf(planes, step[i]),
+                         PlaneOf(planes, step[kHalfStep + i]));
   };
   const auto fours = [&](size_t i) HWY_ATTR {
-    const WordVector first = twos(digits[0], i);
-    return AddBits(digits[1], first, twos(also_lowest, i + 1));
+    const WordVector first = twos(i);
+    return AddBits(digits[1], first, twos(i + 1));
   };
   const auto eights = [&](size_t i) HWY_ATTR {
     const WordVector first = fours(i);
@@ -138,65 +138,54 @@ HWY_INLINE TwoBits CarriesInto(const char* planes, const uint16_t* picks, WordVe
   }
 }
 
-HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits,
-                              WordVector& /*also_lowest*/) {
+HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits) {
   const auto [first, alike] = CarriesInto<3>(planes, step, digits);
   return AddBits<true>(digits[3], first, hn::Xor(first, alike));
 }
 #endif
 
-// Adds some carries to a digit that is zero. Leaves the next digit's in their place, and
-// returns how many.
+// Adds some carries to a digit. Leaves the next digit's in their place, and returns how many.
 HWY_INLINE size_t AddCarries(WordVector& digit, WordVector* carries, size_t count) {
-  if (count % 2 == 1) digit = carries[--count];
 #pragma unroll
-  for (size_t i = 0; i < count; i += 2)
-    carries[i / 2] = AddBits(digit, carries[i], i + 1 < count ? carries[i + 1] : hn::Zero(Words()));
+  for (size_t i = 0; i < count; i += 2) {
+    const WordVector carry = i + 1 < count ? AddBits(digit, carries[i], carries[i + 1]) : hn::And(digit, carries[i]);
+    if (i + 1 == count) digit = hn::Xor(digit, carries[i]);
+    carries[i / 2] = carry;
+  }
   return DivideUp(count, 2);
 }
 
-// Of one vector of rows, returns those whose counts are above their words' limits, which are at most the
-// picks' weight. If `counts` is a word in the first plane of some Counts, it fills those too.
+// Of the vector of rows from `word` on, returns those whose counts are above their words' limits, which are
+// at most the picks' weight. It fills `counts`, if there are any.
 template <size_t kOnce, size_t kTwice>
-HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, const int32_t* word_limits,
-                                   uint32_t* counts) {
-  CountVectors digits;
-  digits.fill(hn::Zero(Words()));
+HWY_INLINE WordVector CountBeyond(const char* planes, const uint16_t* picks, hn::Vec<Ints> limits,
+                                  Counts* counts, size_t word) {
+  constexpr size_t kDigits = std::bit_width(kOnce + 2 * kTwice);
+  const auto starts = hn::Not(limits);
+  WordVector digits[kDigits];
+#pragma unroll
+  for (size_t i = 0; i < kDigits; ++i)
+    digits[i] = hn::BitCast(Words(), hn::BroadcastSignBit(hn::ShiftLeftSame(starts, 31 - i)));
   WordVector carries[(kOnce + kTwice) / kStepPicks];
   size_t waiting = 0;
 #pragma unroll
   for (size_t first = 0; first < kOnce; first += kStepPicks)
-    carries[waiting++] = AddStep(planes, picks + first, digits.data(), digits.back());
+    carries[waiting++] = AddStep(planes, picks + first, digits);
   waiting = AddCarries(digits[4], carries, waiting);
 #pragma unroll
   for (size_t first = kOnce; first < kOnce + kTwice; first += kStepPicks)
-    carries[waiting++] = AddStep(planes, picks + first, &digits[1], digits[1]);
-  waiting = AddCarries(digits[5], carries, waiting);
-  waiting = AddCarries(digits[6], carries, waiting);
-  waiting = AddCarries(digits[7], carries, waiting);
-  AddCarries(digits[8], carries, waiting);
-  if (counts != nullptr) {
-    for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(digits[i], Words(), counts + i * kBlockWords);
-  }
-  const auto limits = hn::Load(Ints(), word_limits);
-  WordVector beyond = digits.back();
+    carries[waiting++] = AddStep(planes, picks + first, digits + 1);
 #pragma unroll
-  for (int digit = 0; digit < std::bit_width(kOnce + 2 * kTwice); ++digit) {
-    const auto limit = hn::BitCast(Words(), hn::BroadcastSignBit(hn::ShiftLeftSame(limits, 31 - digit)));
-    beyond = hn::Or(hn::And(beyond, digits[digit]), hn::AndNot(limit, hn::Or(beyond, digits[digit])));
+  for (size_t i = 5; i < kDigits; ++i) waiting = AddCarries(digits[i], carries, waiting);
+  if (counts != nullptr) {
+    counts->digits = kDigits;
+    hn::Store(limits, Ints(), counts->limits + word);
+#pragma unroll
+    for (size_t i = 0; i < kDigits; ++i) hn::Store(digits[i], Words(), counts->planes[i].words + word);
   }
-  return beyond;
-}
-
-using Counter = decltype(&CountBeyond<kStepPicks, kStepPicks>);
-
-// For picks from PickCoordinates.
-template <const Picking& kPicking, size_t kDims = kMostSignedDims>
-Counter CounterFor(size_t stride) {
-  if constexpr (kDims > 64) {
-    if (stride < kDims) return CounterFor<kPicking, kDims - 64>(stride);
-  }
-  return CountBeyond<kPicking.PicksOf(kDims, 0), kPicking.PicksOf(kDims, 1)>;
+#pragma unroll
+  for (size_t i = 1; i < waiting; ++i) carries[0] = hn::Or(carries[0], carries[i]);
+  return carries[0];
 }
 
 // The signs of up to kBlockRows rows, where they stay in the first-level cache.

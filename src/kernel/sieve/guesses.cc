@@ -16,7 +16,7 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t query, uint32_t row,
-              float* scratch) {
+              float* offset, int8_t* values) {
   const PackedBase& packed = shard.packed;
   if (!queries.facts[query].sievable) return {kNoCap};
   const uint32_t berth = packed.signs.berth_of_row[row];
@@ -27,7 +27,7 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   bearing.Take(shard, queries, query, number,
                CentreTerm(shard.space, queries.facts[query], queries.point(query),
                           &packed.centres[number * queries.stride]),
-               scratch, picks);
+               offset, values, picks);
   const uint32_t within = (berth - cell->first_berth) % kBlockRows;
   const uint32_t first = berth - cell->first_berth - within;
   const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
@@ -62,10 +62,11 @@ std::vector<Guess> GuessesAt(const PreparedShard& shard, const Matrix& queries, 
   const QueryPoints points(queries, shard.space, shard.packed.longest, /*encode=*/true, pool);
   std::vector<Guess> guesses(hits.rows.size());
   pool.ParallelRanges(queries.rows, 16, [&](size_t begin, size_t end) {
-    const Array<float> scratch(points.stride);
+    const Array<float> offset(points.stride);
+    const Array<int8_t> values(points.stride);
     for (size_t query = begin; query < end; ++query) {
       for (uint32_t hit = hits.offsets[query]; hit < hits.offsets[query + 1]; ++hit)
-        guesses[hit] = HWY_DYNAMIC_DISPATCH(GuessAt)(shard, points, query, hits.rows[hit], scratch.data());
+        guesses[hit] = HWY_DYNAMIC_DISPATCH(GuessAt)(shard, points, query, hits.rows[hit], offset.data(), values.data());
     }
   });
   return guesses;
