@@ -308,6 +308,25 @@ TEST(Sieve, CountsTheSignsOfVectorsOfEveryWidth) {
   }
 }
 
+// Signs that are picked badly, or weighed wrongly, would only widen the margin, which no other test sees.
+TEST(Sieve, GuessesTheBestRowsFairlyAtEveryWidth) {
+  for (uint32_t dims = 64; dims <= 640; dims += 64) {
+    Listed listed(Shape::kNoise, 3000, dims, Metric::kCosine, /*is_double=*/false, /*asking=*/100);
+    const Shard shard(listed.input, listed.pool);
+    const Hits hits = shard.Find(listed.SearchFor(20, std::nullopt), listed.pool);
+    const std::vector<Guess> guesses = shard.GuessesAt(listed.queries.matrix(), hits, listed.pool);
+    double errors = 0;
+    double squares = 0;
+    for (size_t i = 0; i < guesses.size(); ++i) {
+      errors += (guesses[i].estimate - hits.merits[i]) / guesses[i].deviation;
+      squares += std::pow(guesses[i].estimate - hits.merits[i], 2);
+    }
+    const auto count = static_cast<double>(guesses.size());
+    EXPECT_NEAR(errors / count, 0, 0.15) << dims;
+    EXPECT_LT(std::sqrt(squares / count * dims), 1.25) << dims;
+  }
+}
+
 TEST(Promise, PutsTheRowsThatScoreBestAgainstTheCentroidFirst) {
   for (const Metric metric : cases::kMetrics) {
     const Listed listed(Shape::kUnevenNorms, 300, 70, metric, metric == Metric::kL2);

@@ -43,7 +43,7 @@ uint64_t Collector::BytesForGroups(uint32_t dims, uint32_t k) {
 
 void Collector::Offer(uint32_t query, Estimates& found) {
   QueryState& state = top_k_[query];
-  const std::lock_guard lock(state.mutex);
+  const auto lock = top_k_.Lock(query);
   if (top_k_.search().stops_at_first) return top_k_.StopAtFirst(query, found);
   if (top_k_.gate().has_condition()) {
     Estimates doubtful = aside_list_.View(0);
@@ -84,17 +84,17 @@ void Collector::MakeRoom(uint32_t query, Estimates& found, size_t room) {
 }
 
 void Collector::OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows) {
-  const std::lock_guard lock(top_k_[query].mutex);
+  const auto lock = top_k_.Lock(query);
   ScoreAndRank(query, rows);
 }
 
 void Collector::OfferZeros(uint32_t query, Support support, std::span<const uint32_t> rows) {
-  const std::lock_guard lock(top_k_[query].mutex);
+  const auto lock = top_k_.Lock(query);
   ranker_.AddZeros(query, support, rows);
 }
 
 bool Collector::OfferEarlier(uint32_t query, std::span<const uint32_t> rows) {
-  const std::lock_guard lock(top_k_[query].mutex);
+  const auto lock = top_k_.Lock(query);
   const uint32_t last = top_k_.BestRows(query)[top_k_.k() - 1];
   const auto is_earlier = [&](uint32_t row) { return top_k_.shard().row_before(row, last); };
   if (is_earlier(rows[rows.size() / kPairsPerRescoring])) return false;

@@ -19,6 +19,7 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
       gate_(shard, search),
       queries_(queries),
       room_(room),
+      is_shared_(pool.width() > 1),
       most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k())),
       states_(queries.size()),
       waiting_(queries.size(), most_waiting_, capped(), room.filling),

@@ -54,6 +54,10 @@ class TopKState {
   size_t most_waiting() const { return most_waiting_; }
 
   QueryState& operator[](size_t query) const { return states_[query]; }
+  // A lock waits for every store before it, so a search on one thread takes none.
+  std::unique_lock<std::mutex> Lock(size_t query) const {
+    return is_shared_ ? std::unique_lock(states_[query].mutex) : std::unique_lock<std::mutex>();
+  }
   Estimates Waiting(size_t query) const {
     return waiting_.View(query, states_[query].waiting.load(std::memory_order_relaxed));
   }
@@ -141,6 +145,7 @@ class TopKState {
   const Gate gate_;
   const QueryPoints& queries_;
   HitRoom room_;
+  const bool is_shared_;
   size_t most_waiting_;
   bool guessing_ = false;
   float error_share_ = 1;

@@ -59,8 +59,8 @@ HWY_INLINE void MarkLargest(const Picking& picking, const int8_t* values, float 
   const hn::FixedTag<float, 4> d4;
   const hn::Rebind<int32_t, decltype(d4)> ints4;
   const size_t dims = SignedDims(stride);
-  const auto twice = static_cast<float>(picking.PicksOf(stride, 1));
-  const auto all = static_cast<float>(picking.PicksOf(stride) - 1);
+  const auto twice = static_cast<float>(picking.twice);
+  const auto all = static_cast<float>(picking.picks - 1);
   const auto wanted = hn::Sqrt(hn::Dup128VecFromValues(d4, twice, twice, all, all));
   const auto rate = hn::Set(d4, 2.55F * usual / std::sqrt(static_cast<float>(dims)));
   auto bars = hn::Sub(hn::Set(d4, 2.45F * usual), hn::Mul(rate, wanted));
@@ -119,7 +119,7 @@ HWY_INLINE Picked PickCoordinates(const Picking& picking, const QueryCode& code,
       }
     }
   }
-  const size_t rooms[2] = {picking.PicksOf(stride, 0) / 2, picking.PicksOf(stride, 1) / 2};
+  const size_t rooms[2] = {picking.once / 2, picking.twice / 2};
   Picked picked = {};
 #pragma unroll
   for (size_t side = 0; side < 2; ++side) {

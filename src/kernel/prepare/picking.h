@@ -2,7 +2,9 @@
 // left out, since their signs would add about as much noise as they tell.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 #include "kernel/prepare/packing.h"
 
@@ -12,24 +14,24 @@ namespace nearjoin::kernel {
 inline constexpr size_t kHalfStep = 8;
 inline constexpr size_t kStepPicks = 2 * kHalfStep;
 
+// Near a query so many rows pass that a better guess repays more picks.
 struct Picking {
-  // Of those that count once, and of those that count twice.
-  constexpr size_t PicksOf(size_t stride, size_t twice) const {
-    return RoundUp(sixteenths[twice] * SignedDims(stride) / 16, kStepPicks);
-  }
-  constexpr size_t PicksOf(size_t stride) const { return PicksOf(stride, 0) + PicksOf(stride, 1); }
+  constexpr Picking(bool is_near, size_t stride)
+      : once(WholeSteps(SignedDims(stride) * (is_near ? 4 : 3) / 16, stride < 128 ? 1 : 2)),
+        twice(WholeSteps(SignedDims(stride) * (is_near ? 2 : 1) / 16, 1)),
+        picks(once + twice),
+        corrections(is_near ? 1 : 2),
+        slope(0.555F + 0.68F * static_cast<float>(picks) / static_cast<float>(SignedDims(stride))) {}
 
-  // Signs overstate a small product, by more the larger the picked coordinates are.
-  constexpr float SlopeOf(size_t stride) const {
-    return 0.555F + 0.68F * static_cast<float>(PicksOf(stride)) / static_cast<float>(SignedDims(stride));
+  static constexpr uint32_t WholeSteps(size_t picks, size_t fewest_steps) {
+    return std::max(picks / kStepPicks, fewest_steps) * kStepPicks;
   }
 
-  size_t sixteenths[2];  // Of all coordinates.
-  int corrections;       // Of the bars that they must pass, so that they fill their room.
+  uint32_t once;
+  uint32_t twice;
+  uint32_t picks;
+  int corrections;  // Of the bars that the picks must pass, so that they fill their room.
+  float slope;      // Signs overstate a small product, by more the larger the picked coordinates are.
 };
-
-// Near a query so many rows pass that a better guess repays more picks. But those are made for each list.
-inline constexpr Picking kFarPicking{{3, 1}, 2};
-inline constexpr Picking kNearPicking{{6, 3}, 1};
 
 }  // namespace nearjoin::kernel

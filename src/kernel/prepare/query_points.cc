@@ -74,7 +74,7 @@ void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoin
       query.code = RoundSteadily(point, query.length, space.stride(), queries.code(index));
       query.code.offset = OffsetPerCode(space) * query.code.sum;
       query.picked =
-          PickCoordinates(kFarPicking, query.code, query.length, space.stride(), queries.picks_of(index));
+          PickCoordinates(queries.pickings[0], query.code, query.length, space.stride(), queries.picks_of(index));
     }
     // Short sums need a coarser code.
     if (!query.sievable || HasShortSums(space.vnni()))
@@ -98,7 +98,8 @@ constexpr size_t kBatch = 96;
 QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool)
     : stored(stored),
       stride(space.stride()),
-      picks_stride(space.sieves() ? RoundUp(kFarPicking.PicksOf(stride), kCacheLine / sizeof(uint16_t)) : 0),
+      pickings{{{false, stride}, {true, stride}}},
+      picks_stride(space.sieves() ? RoundUp(pickings[0].picks, kCacheLine / sizeof(uint16_t)) : 0),
       facts(size()),
       points(size() * stride),
       codes(size() * code_stride()),

@@ -8,6 +8,7 @@
 #include "base/matrix.h"
 #include "base/pool.h"
 #include "kernel/array.h"
+#include "kernel/prepare/picking.h"
 #include "kernel/prepare/space.h"
 
 namespace nearjoin::kernel {
@@ -45,7 +46,7 @@ struct alignas(64) QueryFacts {
   Kind kind;
   bool always_centred : 1;  // Then a sieve picks its coordinates anew for each list.
   bool sievable : 1;        // It depends on the query and the centroids alone.
-  Picked picked;            // By kFarPicking, if it is sievable and encoded.
+  Picked picked;            // From afar, if it is sievable and encoded.
 };
 
 // A query at each of Space::prefixes().
@@ -75,6 +76,7 @@ struct QueryPoints {
 
   Matrix stored;
   size_t stride;
+  std::array<Picking, 2> pickings;  // Far and near.
   size_t picks_stride;  // 0 if there is no sieve.
 
   Array<QueryFacts> facts;

@@ -428,7 +428,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k, sieves) +
          threads * (std::max(Scanner::BytesFor(dims, k), tree_batch) + (sieves ? BytesToSieve(dims) : 0)) +
-         (sieves ? queries * (kFarPicking.PicksOf(dims) * sizeof(uint16_t) + kCacheLine) : 0) +
+         (sieves ? queries * (Picking(/*is_near=*/false, dims).picks * sizeof(uint16_t) + kCacheLine) : 0) +
          Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + 2 * probes) * sizeof(uint32_t) +
          pieces * kTaskBytes + threads * 16384;
 }

@@ -55,7 +55,7 @@ struct Bearing {
     float squares = SquaredDistanceOf(space, query, shard.packed.cells[cell], centre_term);
     float length = query.length;
     is_near = IsNear(query, squares);
-    const Picking& picking = is_near ? kNearPicking : kFarPicking;
+    const Picking& picking = queries.pickings[is_near];
     Picked picked = query.picked;
     QueryCode code = query.code;
     if (anchor == kCentre) {
@@ -66,8 +66,8 @@ struct Bearing {
       picked = PickCoordinates(picking, code, length, stride, room);
     }
     picks = anchor == kCentre ? room : queries.picks_of(index);
-    first_twice = picking.PicksOf(stride, 0);
-    end_of_picks = picking.PicksOf(stride);
+    first_twice = picking.once;
+    end_of_picks = picking.picks;
     distance = std::sqrt(squares);
 
     // Where rounding blurs the points, caps must not part them.
@@ -76,19 +76,20 @@ struct Bearing {
         2 * space.Drift(distance + centre_length) + (dot ? space.rounding() * centre_length : 0);
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
-    const float slope = picking.SlopeOf(stride) * length;
+    const float slope = picking.slope * length;
     weight = static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
     const float share = slope / weight;
     few = kFewShare * weight;
     whole = length + blur;
     reach = slope + blur;
     step = 2 * share;
+    inverse_step = weight / (2 * slope);
     deviation = share * std::sqrt(static_cast<float>(std::max(picked[0] + 4 * picked[1], 1)));
     if (!(distance < kLongestPoint)) {
       base = kNoCap;
       whole = reach = step = deviation = 0;
+      inverse_step = kNoCap;
     }
-    inverse_step = 1 / step;
     return code;
   }
 
@@ -115,14 +116,9 @@ struct Bearing {
     whole += space.rounding() * (length + shard.packed.cells[cell].centre_length);
   }
 
-  // Of rows with these biases at the anchor, and these radii. `differing` counts the signs that differ.
-  template <typename V>
-  HWY_INLINE V CapsOf(float margin, V biases, V radii, V differing) const {
-    const hn::DFromV<V> d;
-    const V likely = hn::IfThenElse(hn::Le(differing, hn::Set(d, few)), hn::Set(d, whole),
-                                    hn::Sub(hn::Set(d, reach), hn::Mul(hn::Set(d, step), differing)));
-    return hn::Add(hn::Add(hn::Set(d, base), biases),
-                   hn::Mul(radii, hn::Add(likely, hn::Set(d, margin * deviation))));
+  // Of a row with this bias at the anchor, and this radius. `differing` counts the signs that differ.
+  HWY_INLINE float CapOf(float margin, float bias, float radius, float differing) const {
+    return base + bias + radius * ((differing <= few ? whole : reach - step * differing) + margin * deviation);
   }
 
   const uint16_t* picks;

@@ -24,21 +24,8 @@ using WordVector = hn::Vec<Words>;
 
 inline constexpr size_t kBlockWords = kBlockRows / kWordRows;
 inline constexpr size_t kCountDigits = 9;
-static_assert(kNearPicking.PicksOf(kMostSignedDims, 0) < 256 &&
-              kNearPicking.PicksOf(kMostSignedDims) + kNearPicking.PicksOf(kMostSignedDims, 1) <
-                  1 << kCountDigits);
-
-// For a vector of a block's rows, the values of their words.
-template <typename T>
-HWY_INLINE auto ByWord(const T (&values)[kBlockWords], WordVector rows) {
-  const hn::Rebind<T, Words> d;
-  const auto words = hn::BitCast(Ints(), hn::ShiftRight<std::countr_zero(kWordRows)>(rows));
-  if constexpr (kLanes == kBlockWords) {
-    return hn::TableLookupLanes(hn::Load(d, values), hn::IndicesFromVec(d, words));
-  } else {
-    return hn::GatherIndex(d, values, words);
-  }
-}
+static_assert(Picking(true, kMostSignedDims).once < 256 &&
+              Picking(true, kMostSignedDims).picks + Picking(true, kMostSignedDims).twice < 1 << kCountDigits);
 
 // One bit for each row of a block.
 struct alignas(kPlaneBytes) Plane {
@@ -56,16 +43,12 @@ using PanelsOfBits = std::array<uint64_t, kBlockPanels>;
 
 // A count starts so high that it overflows its digits just when it exceeds its word's limit.
 struct Counts {
-  // Of a vector of rows that are within their limits.
-  HWY_INLINE hn::Vec<Ints> Of(WordVector rows) const {
-    const Words d;
-    const WordVector bits = hn::Shl(hn::Set(d, 1), hn::And(rows, hn::Set(d, kWordRows - 1)));
-    WordVector counts = hn::BitCast(d, ByWord(limits, rows));
-    WordVector worth = hn::Set(d, 1);
-#pragma nounroll
-    for (size_t i = 0; i < digits; ++i, worth = hn::Add(worth, worth))
-      counts = hn::MaskedSubOr(counts, hn::Not(hn::TestBit(ByWord(planes[i].words, rows), bits)), counts, worth);
-    return hn::BitCast(Ints(), counts);
+  // Of a row that is within its limit.
+  HWY_INLINE int32_t Of(size_t row) const {
+    int32_t spare = 0;
+#pragma clang loop vectorize(disable)
+    for (size_t digit = digits; digit-- > 0;) spare += spare + 1 - planes[digit].Bit(row);
+    return limits[row / kWordRows] - spare;
   }
 
   alignas(kPlaneBytes) int32_t limits[kBlockWords];

@@ -22,7 +22,7 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   const uint32_t berth = packed.signs.berth_of_row[row];
   const uint32_t number = packed.CellOfBerth(berth);
   const PackedCell* cell = &packed.cells[number];
-  uint16_t picks[kNearPicking.PicksOf(kMostSignedDims)];
+  uint16_t picks[Picking(/*is_near=*/true, kMostSignedDims).picks];
   Bearing bearing;
   bearing.Take(shard, queries, query, number,
                CentreTerm(shard.space, queries.facts[query], queries.point(query),
@@ -39,10 +39,9 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
       differing += i < bearing.first_twice ? 1 : 2;
   }
   const auto level_at = [&](float margin) HWY_ATTR {
-    const hn::FixedTag<float, 1> d;
-    const auto cap = bearing.CapsOf(margin, hn::Set(d, packed.biases[bearing.anchor][berth]),
-                                    hn::Set(d, packed.signs.radii[berth]), hn::Set(d, differing));
-    return shard.space.LevelAt(hn::GetLane(cap), queries.facts[query].squares);
+    const float cap =
+        bearing.CapOf(margin, packed.biases[bearing.anchor][berth], packed.signs.radii[berth], differing);
+    return shard.space.LevelAt(cap, queries.facts[query].squares);
   };
   const double estimate = level_at(0);
   return {estimate, std::isfinite(estimate) ? level_at(1) - estimate : 0};

@@ -177,16 +177,18 @@ class Pairs {
     return AddExactProducts(kVnni, sums, hn::Load(Bytes(), row), hn::Load(SignedBytes(), query));
   }
 
-  // The products of some pairs, plus their handicaps. Each is spread over a run of kLanes / kCount lanes.
+  // The products of some pairs, plus their handicaps. Each four are spread over kLanes / kCount blocks.
   template <size_t kCount, size_t kStride>
   HWY_INLINE IntVector SumsOf(const Places& places, size_t first, const uint8_t* codes, size_t stride) const {
     const Ints d;
-    const auto fold = [d](IntVector low, IntVector high) HWY_ATTR {
-      return hn::Add(hn::ConcatEven(d, high, low), hn::ConcatOdd(d, high, low));
-    };
     if constexpr (kCount > 4) {
       const IntVector low = SumsOf<kCount / 2, kStride>(places, first, codes, stride);
-      return fold(low, SumsOf<kCount / 2, kStride>(places, first + kCount / 2, codes, stride));
+      const IntVector high = SumsOf<kCount / 2, kStride>(places, first + kCount / 2, codes, stride);
+      if constexpr (kCount == kLanes) {
+        return hn::Add(hn::ConcatLowerLower(d, high, low), hn::ConcatUpperUpper(d, high, low));
+      } else {
+        return hn::Add(hn::InterleaveEvenBlocks(d, low, high), hn::InterleaveOddBlocks(d, low, high));
+      }
     } else {
       IntVector sums[4];
       const uint8_t* rows[4];
@@ -204,7 +206,11 @@ class Pairs {
 #pragma unroll
         for (size_t i = 0; i < 4; ++i) sums[i] = AddCodes(sums[i], rows[i] + dim, queries[i] + dim);
       }
-      return fold(fold(sums[0], sums[1]), fold(sums[2], sums[3]));
+      const auto fold = [d](auto lanes, IntVector a, IntVector b) HWY_ATTR {
+        return hn::Add(hn::BitCast(d, hn::InterleaveLower(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))),
+                       hn::BitCast(d, hn::InterleaveUpper(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))));
+      };
+      return fold(hn::Repartition<int64_t, Ints>(), fold(d, sums[0], sums[1]), fold(d, sums[2], sums[3]));
     }
   }
 

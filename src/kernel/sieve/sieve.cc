@@ -35,7 +35,7 @@ class Sieve final : public Scanner {
         offset_(stride_),
         errands_{queries.facts.data(), &top_k[0], queries.codes.data(), queries.code_stride(), Spills() ? &top_k.search().probes : nullptr},
         centred_values_(kBatchQueries * stride_),
-        centred_picks_(kBatchQueries * kNearPicking.PicksOf(stride_)),
+        centred_picks_(kBatchQueries * queries.pickings[1].picks),
         sifter_(margin_, stride_),
         found_list_(1, kBlockRows + top_k.most_waiting() + kWidestVector, /*capped=*/true) {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
@@ -97,7 +97,7 @@ class Sieve final : public Scanner {
       visit.centre_term = centre_terms[q];
       visit.probes_much_earlier = Spills() && !NoteEarlierLists(top_k_.ProbesOf(visit.query), earlier_[q]);
       visit.code = visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
-                         &centred_values_[q * stride_], &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
+                         &centred_values_[q * stride_], &centred_picks_[q * queries_.pickings[1].picks]);
       if (!own_lists.empty() && own_lists[visit.query] == list_)
         visit.bearing.SpareCopies(shard_, queries_, visit.query, number);
       centred += visit.bearing.anchor == kCentre;
@@ -209,7 +209,8 @@ class Sieve final : public Scanner {
     counted_ = &counts_[counted_ == &counts_[0]];
     counted_->are_kept = 6 * std::exchange(offers_, 0) > offering_.size() || group[0].floor <= kNoFloor;
     ForEach(~reaching, [&](size_t q) { suspects_[q] = {}; });
-    auto [busy, crowded] = sifter_.Sift(group.data(), reaching, suspects_, counted_->are_kept ? counted_->of_visit : nullptr, errands_);
+    sifter_.Sift(group.data(), reaching, suspects_, counted_->are_kept ? counted_->of_visit : nullptr, errands_);
+    auto [busy, crowded] = sifter_.Survey({suspects_, group.size()});
     if (top_k_.gate().closes_berths()) ForEach(busy, [&](size_t q) { KeepOpen(group[q].query, suspects_[q]); });
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
     ForEach(crowded &= may_leap, [&](size_t q) { crowded ^= VisitSet{RowsIn(suspects_[q]) <= 3 * likeliest} << q; });
@@ -323,61 +324,37 @@ class Sieve final : public Scanner {
       const Counts& counts = offered_counts_->of_visit[q];
       Estimates found = found_list_.View(0);
       do {
-        hits = hits.subspan(Estimate(visit, counts, hits, found));
+        Estimate(visit, counts, hits[0], found);
+        hits = hits.subspan(1);
       } while (!hits.empty() && hits[0].pair / kBlockRows == q);
       if (found.size > 0) collector_.Offer(visit.query, found);
       visit.floor = top_k_[visit.query].Floor();
     }
   }
 
-  // Takes up to a vector of hits, as far as they are the visit's, and returns how many. Appends those that
-  // may reach the floor.
-  HWY_INLINE size_t Estimate(const Visit& visit, const Counts& counts, std::span<const Promising> hits,
-                             Estimates& found) const {
-    const Floats d;
-    const Words du;
-    const WordVector keys = hn::LoadU(du, reinterpret_cast<const uint32_t*>(hits.data()));
-    const WordVector pairs = hn::ShiftRight<16>(keys);
-    const auto is_own = hn::And(hn::FirstN(du, std::min(kLanes, hits.size())),
-                                hn::Le(pairs, hn::Set(du, hits[0].pair | (kBlockRows - 1))));
-    const size_t count = hn::CountTrue(du, is_own);
-    const WordVector rows =
-        hn::And(hn::IfThenElse(is_own, pairs, hn::Set(du, hits[0].pair)), hn::Set(du, kBlockRows - 1));
-    const auto of_rows = [&]<typename T>(const Array<T>& by_berth) HWY_ATTR {
-      return hn::GatherIndex(hn::Rebind<T, Words>(), &by_berth[cell_->first_berth + first_],
-                             hn::BitCast(Ints(), rows));
-    };
-    const auto biases = of_rows(packed_.biases[visit.bearing.anchor]);
-    const auto caps = visit.bearing.CapsOf(margin_, biases, of_rows(packed_.signs.radii),
-                                           hn::ConvertTo(d, counts.Of(rows)));
-    auto lows = hn::Set(d, kNoFloor);
-    auto uppers = hn::Set(d, kNoCap);
+  // Appends the hit if it may reach the floor. A visit has too few for vectors to pay.
+  HWY_INLINE void Estimate(const Visit& visit, const Counts& counts, Promising hit, Estimates& found) const {
+    const size_t row = hit.pair % kBlockRows;
+    const size_t berth = BerthOf(hit);
+    const float bias = packed_.biases[visit.bearing.anchor][berth];
+    const float cap = visit.bearing.CapOf(margin_, bias, packed_.signs.radii[berth], counts.Of(row));
+    float low = kNoFloor;
+    float upper = kNoCap;
     if (cell_->filtered) {
-      const auto slack = hn::Set(d, visit.slack);
-      const auto errors = sifter_.Errors(visit.code, rows);
-      const WordVector places = hn::IfThenElseZero(is_own, hn::And(keys, hn::Set(du, UINT16_MAX)));
-      const auto sums = hn::Sub(hn::GatherIndex(Ints(), pairs_.products(), hn::BitCast(Ints(), places)),
-                                hn::Set(Ints(), ZeroPoint(shard_.space) * visit.code.sum));
-      uppers = hn::MulAdd(hn::ConvertTo(d, sums), sifter_.Units(visit.code, rows),
-                          hn::Add(biases, hn::Add(hn::Set(d, visit.centre_value + visit.slack), errors)));
-      const auto gaps = hn::MulAdd(hn::Set(d, 1 + top_k_.error_share()), errors, hn::Add(slack, slack));
-      lows = hn::Min(hn::Sub(uppers, gaps), hn::Sub(caps, slack));
-      uppers = hn::Min(uppers, hn::Add(caps, slack));
+      const int32_t sum = pairs_.products()[hit.place] - ZeroPoint(shard_.space) * visit.code.sum;
+      const float error = sifter_.Error(visit.code, row);
+      upper = static_cast<float>(sum) * sifter_.Unit(visit.code, row) +
+              (bias + (visit.centre_value + visit.slack + error));
+      low = std::min(upper - ((1 + top_k_.error_share()) * error + 2 * visit.slack), cap - visit.slack);
+      upper = std::min(upper, cap + visit.slack);
     }
-    uint64_t kept =
-        hn::BitsFromMask(d, hn::MaskedGe(hn::RebindMask(d, is_own), uppers, hn::Set(d, visit.floor)));
-    for (size_t i = 0; visit.probes_much_earlier && i < count; ++i) {
-      if (top_k_.ProbesEarlier(visit.query, packed_.signs.twins[BerthOf(hits[i])].list, list_))
-        kept &= ~(1U << i);
-    }
-    const auto keep = hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&kept));
-    const Estimates to = found;
-    hn::StoreU(hn::Compress(lows, keep), d, to.lows + to.size);
-    hn::StoreU(hn::Compress(uppers, keep), d, to.uppers + to.size);
-    hn::StoreU(hn::Compress(caps, keep), d, to.caps + to.size);
-    hn::StoreU(hn::Compress(of_rows(packed_.row_of_berth), hn::RebindMask(du, keep)), du, to.rows + to.size);
-    found.size += std::popcount(kept);
-    return count;
+    if (visit.probes_much_earlier && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[berth].list, list_))
+      return;
+    found.lows[found.size] = low;
+    found.uppers[found.size] = upper;
+    found.caps[found.size] = cap;
+    found.rows[found.size] = packed_.row_of_berth[berth];
+    found.size += upper >= visit.floor;
   }
 
   const PreparedShard& shard_;

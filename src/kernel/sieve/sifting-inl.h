@@ -92,10 +92,24 @@ class Sifter {
   Sifter(float margin, size_t stride) : margin_(margin), sift_(SiftFor(stride)) {}
 
   // Sets the rows of each visit whose counts are within its limits, and fills its counts if there are any.
-  // Returns the visits that have such rows, and those that have them in nearly every word.
-  HWY_INLINE std::pair<VisitSet, VisitSet> Sift(const Visit* visits, VisitSet which, Plane* passing,
+  HWY_INLINE void Sift(const Visit* visits, VisitSet which, Plane* passing,
                                                 Counts* counts, Errands& errands) const {
-    return (this->*sift_)(visits, which, passing, counts, errands);
+    (this->*sift_)(visits, which, passing, counts, errands);
+  }
+
+  // Returns the visits that have rows, and those that have some in nearly every word.
+  HWY_INLINE std::pair<VisitSet, VisitSet> Survey(std::span<const Plane> passing) const {
+    const Words d;
+    VisitSet busy = 0;
+    VisitSet crowded = 0;
+    for (size_t q = passing.size(); q-- > 0;) {
+      size_t busy_words = 0;
+      for (size_t word = 0; word < kBlockWords; word += kLanes)
+        busy_words += hn::CountTrue(d, hn::Ne(hn::Load(d, passing[q].words + word), hn::Zero(d)));
+      busy += busy + (busy_words > 0);
+      crowded += crowded + (busy_words + 1 >= words_);
+    }
+    return {busy, crowded};
   }
 
   // `first` is as in SignBlock::Take.
@@ -133,17 +147,14 @@ class Sifter {
                    hn::ConvertInRangeTo(Ints(), hn::Clamp(least, hn::Neg(far), far)));
   }
 
-  // For a vector of rows: what 1 in the product of two codes is worth, and the most by which that is off.
-  HWY_INLINE hn::Vec<Floats> Units(const QueryCode& code, WordVector rows) const {
-    return hn::Mul(hn::Set(Floats(), code.scale), ByWord(scales_, rows));
-  }
-  HWY_INLINE hn::Vec<Floats> Errors(const QueryCode& code, WordVector rows) const {
-    return hn::MulAdd(hn::Set(Floats(), code.reach), ByWord(residuals_, rows),
-                      hn::Mul(hn::Set(Floats(), code.residual), ByWord(radii_, rows)));
+  // For a row: what 1 in the product of two codes is worth, and the most by which that is off.
+  float Unit(const QueryCode& code, size_t row) const { return code.scale * scales_[row / kWordRows]; }
+  float Error(const QueryCode& code, size_t row) const {
+    return code.reach * residuals_[row / kWordRows] + code.residual * radii_[row / kWordRows];
   }
 
  private:
-  using Sifting = std::pair<VisitSet, VisitSet> (Sifter::*)(const Visit*, VisitSet, Plane*, Counts*, Errands&) const;
+  using Sifting = void (Sifter::*)(const Visit*, VisitSet, Plane*, Counts*, Errands&) const;
 
   template <size_t kDims = kMostSignedDims>
   static Sifting SiftFor(size_t stride) {
@@ -169,12 +180,10 @@ class Sifter {
 
   // Each visit's limits are found during the count before it.
   template <size_t kDims>
-  HWY_FLATTEN std::pair<VisitSet, VisitSet> SiftWith(const Visit* visits, VisitSet which, Plane* passing, Counts* counts,
+  HWY_FLATTEN void SiftWith(const Visit* visits, VisitSet which, Plane* passing, Counts* counts,
                                          Errands& errands) const {
     constexpr size_t kVectors = kBlockWords / kLanes;
     const Words d;
-    VisitSet busy = 0;
-    VisitSet crowded = 0;
     hn::Vec<Ints> limits[kVectors];
     for (size_t i = 0; which != 0 && i < kVectors; ++i) limits[i] = Limits(visits[std::countr_zero(which)], i * kLanes);
     while (which != 0) {
@@ -184,30 +193,25 @@ class Sifter {
       const Visit& next = visits[which != 0 ? std::countr_zero(which) : q];
       __builtin_prefetch(&visits[q] + 3);
       // The counting itself runs far enough ahead for the rest.
-      for (size_t pick = 0; pick < kFarPicking.PicksOf(kDims); pick += kCacheLine / sizeof(uint16_t))
+      for (size_t pick = 0; pick < Picking(false, kDims).picks; pick += kCacheLine / sizeof(uint16_t))
         __builtin_prefetch(next.bearing.picks + pick);
       errands.ExpectQuery();
       errands.next_signs.Step();
       errands.next_codes.Step();
-      size_t busy_words = 0;
 #pragma nounroll
       for (size_t word = 0; word < kBlockWords; word += kLanes) {
         const auto own_limits = std::exchange(limits[word / kLanes], Limits(next, word));
-        const auto count = [&]<const Picking & kPicking>() HWY_ATTR {
-          return CountBeyond<kPicking.PicksOf(kDims, 0), kPicking.PicksOf(kDims, 1)>(
+        const auto count = [&]<bool kNear>() HWY_ATTR {
+          return CountBeyond<Picking(kNear, kDims).once, Picking(kNear, kDims).twice>(
               signs_.PlanesFrom(word), bearing.picks, own_limits, counts != nullptr ? counts + q : nullptr, word);
         };
         WordVector rows = hn::Load(d, rows_.words + word);
         if (word == 0 || word < words_)
-          rows = hn::AndNot(bearing.is_near ? count.template operator()<kNearPicking>()
-                                            : count.template operator()<kFarPicking>(), rows);
+          rows = hn::AndNot(bearing.is_near ? count.template operator()<true>()
+                                            : count.template operator()<false>(), rows);
         hn::Store(rows, d, passing[q].words + word);
-        busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
       }
-      busy |= VisitSet{busy_words > 0} << q;
-      crowded |= VisitSet{busy_words + 1 >= words_} << q;
     }
-    return {busy, crowded};
   }
 
   SignBlock signs_;
