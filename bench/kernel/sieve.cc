@@ -152,7 +152,8 @@ Stripe CachedStripe(const Options& options) {
 }
 
 // Of the rows that a search without caps finds for some of the queries, the share that the sieve loses.
-double LostShare(const Options& options, const Matrix& queries, const Shard& shard, const Visitors& visitors) {
+double LostShare(const Options& options, const Matrix& queries, const Shard& shard,
+                 const Visitors& visitors) {
   const size_t step = DivideUp(queries.rows, options.checked);
   Visitors some;
   for (size_t query = 0; query < queries.rows; query += step) {

@@ -108,7 +108,8 @@ HWY_INLINE Picked PickCoordinates(const Picking& picking, const QueryCode& code,
 #pragma nounroll
     for (size_t word = 0; word < dims / 64; ++word) {
 #pragma unroll
-      for (size_t dim = 0; dim < 64; dim += kLanes, places = hn::Add(places, hn::Set(d, kLanes * kPlaneBytes))) {
+      for (size_t dim = 0; dim < 64;
+           dim += kLanes, places = hn::Add(places, hn::Set(d, kLanes * kPlaneBytes))) {
 #pragma unroll
         for (size_t side = 0; side < 2; ++side) {
           const uint64_t all = lesser == 0 ? marks[side][word] : marks[2 + side][word] & ~marks[side][word];

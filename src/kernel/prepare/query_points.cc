@@ -73,8 +73,8 @@ void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoin
     if (query.sievable) {
       query.code = RoundSteadily(point, query.length, space.stride(), queries.code(index));
       query.code.offset = OffsetPerCode(space) * query.code.sum;
-      query.picked =
-          PickCoordinates(queries.pickings[0], query.code, query.length, space.stride(), queries.picks_of(index));
+      query.picked = PickCoordinates(queries.pickings[0], query.code, query.length, space.stride(),
+                                     queries.picks_of(index));
     }
     // Short sums need a coarser code.
     if (!query.sievable || HasShortSums(space.vnni()))

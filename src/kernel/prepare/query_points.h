@@ -69,7 +69,9 @@ struct QueryPoints {
   size_t size() const { return stored.rows; }
   float* point(size_t query) const { return &points[query * stride]; }
   // A query's picks and its code lie side by side.
-  uint16_t* picks_of(size_t query) const { return reinterpret_cast<uint16_t*>(&codes[query * code_stride()]); }
+  uint16_t* picks_of(size_t query) const {
+    return reinterpret_cast<uint16_t*>(&codes[query * code_stride()]);
+  }
   int8_t* code(size_t query) const { return reinterpret_cast<int8_t*>(picks_of(query) + picks_stride); }
   // Room for any form of code. An odd number of cache lines spreads the codes' prefixes over the cache.
   size_t code_stride() const { return (DivideUp(2 * (picks_stride + stride), kCacheLine) | 1) * kCacheLine; }
@@ -77,7 +79,7 @@ struct QueryPoints {
   Matrix stored;
   size_t stride;
   std::array<Picking, 2> pickings;  // Far and near.
-  size_t picks_stride;  // 0 if there is no sieve.
+  size_t picks_stride;              // 0 if there is no sieve.
 
   Array<QueryFacts> facts;
   Array<float> points;

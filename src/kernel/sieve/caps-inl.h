@@ -45,8 +45,8 @@ HWY_INLINE Anchor AnchorOfSigns(const Space& space, const QueryFacts& query, con
 struct Bearing {
   // Returns the query's code at the anchor. At the centre's, it writes the query's point less the centre to
   // `offset`, that code's values to `values`, and its picks to `room`.
-  HWY_INLINE QueryCode Take(const PreparedShard& shard, const QueryPoints& queries, uint32_t index, uint32_t cell,
-                       float centre_term, float* offset, int8_t* values, uint16_t* room) {
+  HWY_INLINE QueryCode Take(const PreparedShard& shard, const QueryPoints& queries, uint32_t index,
+                            uint32_t cell, float centre_term, float* offset, int8_t* values, uint16_t* room) {
     const Space& space = shard.space;
     const size_t stride = space.stride();
     const QueryFacts& query = queries.facts[index];
@@ -118,7 +118,8 @@ struct Bearing {
 
   // Of a row with this bias at the anchor, and this radius. `differing` counts the signs that differ.
   HWY_INLINE float CapOf(float margin, float bias, float radius, float differing) const {
-    return base + bias + radius * ((differing <= few ? whole : reach - step * differing) + margin * deviation);
+    return base + bias +
+           radius * ((differing <= few ? whole : reach - step * differing) + margin * deviation);
   }
 
   const uint16_t* picks;

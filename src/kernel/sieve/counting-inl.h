@@ -25,7 +25,8 @@ using WordVector = hn::Vec<Words>;
 inline constexpr size_t kBlockWords = kBlockRows / kWordRows;
 inline constexpr size_t kCountDigits = 9;
 static_assert(Picking(true, kMostSignedDims).once < 256 &&
-              Picking(true, kMostSignedDims).picks + Picking(true, kMostSignedDims).twice < 1 << kCountDigits);
+              Picking(true, kMostSignedDims).picks + Picking(true, kMostSignedDims).twice <
+                  1 << kCountDigits);
 
 // One bit for each row of a block.
 struct alignas(kPlaneBytes) Plane {
@@ -131,7 +132,8 @@ HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVect
 HWY_INLINE size_t AddCarries(WordVector& digit, WordVector* carries, size_t count) {
 #pragma unroll
   for (size_t i = 0; i < count; i += 2) {
-    const WordVector carry = i + 1 < count ? AddBits(digit, carries[i], carries[i + 1]) : hn::And(digit, carries[i]);
+    const WordVector carry =
+        i + 1 < count ? AddBits(digit, carries[i], carries[i + 1]) : hn::And(digit, carries[i]);
     if (i + 1 == count) digit = hn::Xor(digit, carries[i]);
     carries[i / 2] = carry;
   }

@@ -65,7 +65,8 @@ std::vector<Guess> GuessesAt(const PreparedShard& shard, const Matrix& queries, 
     const Array<int8_t> values(points.stride);
     for (size_t query = begin; query < end; ++query) {
       for (uint32_t hit = hits.offsets[query]; hit < hits.offsets[query + 1]; ++hit)
-        guesses[hit] = HWY_DYNAMIC_DISPATCH(GuessAt)(shard, points, query, hits.rows[hit], offset.data(), values.data());
+        guesses[hit] =
+            HWY_DYNAMIC_DISPATCH(GuessAt)(shard, points, query, hits.rows[hit], offset.data(), values.data());
     }
   });
   return guesses;

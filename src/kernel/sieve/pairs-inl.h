@@ -207,8 +207,9 @@ class Pairs {
         for (size_t i = 0; i < 4; ++i) sums[i] = AddCodes(sums[i], rows[i] + dim, queries[i] + dim);
       }
       const auto fold = [d](auto lanes, IntVector a, IntVector b) HWY_ATTR {
-        return hn::Add(hn::BitCast(d, hn::InterleaveLower(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))),
-                       hn::BitCast(d, hn::InterleaveUpper(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))));
+        return hn::Add(
+            hn::BitCast(d, hn::InterleaveLower(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))),
+            hn::BitCast(d, hn::InterleaveUpper(lanes, hn::BitCast(lanes, a), hn::BitCast(lanes, b))));
       };
       return fold(hn::Repartition<int64_t, Ints>(), fold(d, sums[0], sums[1]), fold(d, sums[2], sums[3]));
     }

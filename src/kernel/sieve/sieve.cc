@@ -33,7 +33,8 @@ class Sieve final : public Scanner {
         margin_(*top_k.search().margin),
         collector_(top_k),
         offset_(stride_),
-        errands_{queries.facts.data(), &top_k[0], queries.codes.data(), queries.code_stride(), Spills() ? &top_k.search().probes : nullptr},
+        errands_{queries.facts.data(), &top_k[0], queries.codes.data(), queries.code_stride(),
+                 Spills() ? &top_k.search().probes : nullptr},
         centred_values_(kBatchQueries * stride_),
         centred_picks_(kBatchQueries * queries.pickings[1].picks),
         sifter_(margin_, stride_),
@@ -96,14 +97,16 @@ class Sieve final : public Scanner {
       visit.query = queries[q];
       visit.centre_term = centre_terms[q];
       visit.probes_much_earlier = Spills() && !NoteEarlierLists(top_k_.ProbesOf(visit.query), earlier_[q]);
-      visit.code = visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
-                         &centred_values_[q * stride_], &centred_picks_[q * queries_.pickings[1].picks]);
+      visit.code =
+          visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
+                             &centred_values_[q * stride_], &centred_picks_[q * queries_.pickings[1].picks]);
       if (!own_lists.empty() && own_lists[visit.query] == list_)
         visit.bearing.SpareCopies(shard_, queries_, visit.query, number);
       centred += visit.bearing.anchor == kCentre;
     }
     may_leap_[begin / kGroupQueries] = ~VisitSet{0};
-    errands_.code_bytes = 8 * centred < 7 * (end - begin) ? queries_.picks_stride * sizeof(uint16_t) + stride_ : 0;
+    errands_.code_bytes =
+        8 * centred < 7 * (end - begin) ? queries_.picks_stride * sizeof(uint16_t) + stride_ : 0;
     errands_.queries = FirstGroupOf(end < queries.size() ? queries.subspan(end) : next_batch_.queries);
   }
 
@@ -184,11 +187,11 @@ class Sieve final : public Scanner {
   HWY_INLINE void ExpectBlock(const PackedCell& cell, uint32_t first, size_t visits, size_t steps) {
     const PackedSigns& signs = packed_.signs;
     const size_t rows = std::min(kBlockRows, cell.berths - first);
-    errands_.next_signs.Set(signs.OfBlock(cell, first), cell.WordsOfBlock(first) * signs.dims * sizeof(uint32_t),
-                    steps);
+    errands_.next_signs.Set(signs.OfBlock(cell, first),
+                            cell.WordsOfBlock(first) * signs.dims * sizeof(uint32_t), steps);
     fetches_whole_block_ = cell.filtered && 2 * visits * recent_suspects_ > recent_rows_;
-    errands_.next_codes.Set(packed_.CodeOf(cell, cell.first_berth + first), fetches_whole_block_ ? rows * stride_ : 0,
-                    steps);
+    errands_.next_codes.Set(packed_.CodeOf(cell, cell.first_berth + first),
+                            fetches_whole_block_ ? rows * stride_ : 0, steps);
     recent_suspects_ -= recent_suspects_ / 4;
     recent_rows_ += steps * words_ * kWordRows - recent_rows_ / 4;
   }
@@ -209,11 +212,14 @@ class Sieve final : public Scanner {
     counted_ = &counts_[counted_ == &counts_[0]];
     counted_->are_kept = 6 * std::exchange(offers_, 0) > offering_.size() || group[0].floor <= kNoFloor;
     ForEach(~reaching, [&](size_t q) { suspects_[q] = {}; });
-    sifter_.Sift(group.data(), reaching, suspects_, counted_->are_kept ? counted_->of_visit : nullptr, errands_);
+    sifter_.Sift(group.data(), reaching, suspects_, counted_->are_kept ? counted_->of_visit : nullptr,
+                 errands_);
     auto [busy, crowded] = sifter_.Survey({suspects_, group.size()});
-    if (top_k_.gate().closes_berths()) ForEach(busy, [&](size_t q) { KeepOpen(group[q].query, suspects_[q]); });
+    if (top_k_.gate().closes_berths())
+      ForEach(busy, [&](size_t q) { KeepOpen(group[q].query, suspects_[q]); });
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
-    ForEach(crowded &= may_leap, [&](size_t q) { crowded ^= VisitSet{RowsIn(suspects_[q]) <= 3 * likeliest} << q; });
+    ForEach(crowded &= may_leap,
+            [&](size_t q) { crowded ^= VisitSet{RowsIn(suspects_[q]) <= 3 * likeliest} << q; });
     if (crowded == 0) return Decide(group, busy);
 
     Plane others[kGroupQueries];
@@ -348,7 +354,8 @@ class Sieve final : public Scanner {
       low = std::min(upper - ((1 + top_k_.error_share()) * error + 2 * visit.slack), cap - visit.slack);
       upper = std::min(upper, cap + visit.slack);
     }
-    if (visit.probes_much_earlier && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[berth].list, list_))
+    if (visit.probes_much_earlier &&
+        top_k_.ProbesEarlier(visit.query, packed_.signs.twins[berth].list, list_))
       return;
     found.lows[found.size] = low;
     found.uppers[found.size] = upper;

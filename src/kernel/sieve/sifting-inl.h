@@ -92,8 +92,8 @@ class Sifter {
   Sifter(float margin, size_t stride) : margin_(margin), sift_(SiftFor(stride)) {}
 
   // Sets the rows of each visit whose counts are within its limits, and fills its counts if there are any.
-  HWY_INLINE void Sift(const Visit* visits, VisitSet which, Plane* passing,
-                                                Counts* counts, Errands& errands) const {
+  HWY_INLINE void Sift(const Visit* visits, VisitSet which, Plane* passing, Counts* counts,
+                       Errands& errands) const {
     (this->*sift_)(visits, which, passing, counts, errands);
   }
 
@@ -132,7 +132,8 @@ class Sifter {
     }
   }
 
-  // For a vector of words from `word` on: minus the least product of two codes whose upper bound may reach `needed`.
+  // For a vector of words from `word` on: minus the least product of two codes whose upper bound may reach
+  // `needed`.
   HWY_INLINE hn::Vec<Ints> Handicaps(const QueryCode& code, Anchor anchor, int zero_point, float needed,
                                      size_t word) const {
     const Floats d;
@@ -168,7 +169,8 @@ class Sifter {
   HWY_INLINE hn::Vec<Ints> Limits(const Visit& visit, size_t word) const {
     const Floats d;
     const Bearing& bearing = visit.bearing;
-    const auto lack = hn::Sub(hn::Set(d, visit.floor - visit.slack - bearing.base), hn::Load(d, biases_[bearing.anchor] + word));
+    const auto lack = hn::Sub(hn::Set(d, visit.floor - visit.slack - bearing.base),
+                              hn::Load(d, biases_[bearing.anchor] + word));
     const auto spare = hn::NegMulAdd(lack, hn::Load(d, inverse_radii_ + word),
                                      hn::Set(d, bearing.reach + margin_ * bearing.deviation));
     const auto most = hn::MulAdd(spare, hn::Set(d, bearing.inverse_step), hn::Set(d, 0.01F));
@@ -181,11 +183,12 @@ class Sifter {
   // Each visit's limits are found during the count before it.
   template <size_t kDims>
   HWY_FLATTEN void SiftWith(const Visit* visits, VisitSet which, Plane* passing, Counts* counts,
-                                         Errands& errands) const {
+                            Errands& errands) const {
     constexpr size_t kVectors = kBlockWords / kLanes;
     const Words d;
     hn::Vec<Ints> limits[kVectors];
-    for (size_t i = 0; which != 0 && i < kVectors; ++i) limits[i] = Limits(visits[std::countr_zero(which)], i * kLanes);
+    for (size_t i = 0; which != 0 && i < kVectors; ++i)
+      limits[i] = Limits(visits[std::countr_zero(which)], i * kLanes);
     while (which != 0) {
       const size_t q = std::countr_zero(which);
       which &= which - 1;
@@ -203,12 +206,13 @@ class Sifter {
         const auto own_limits = std::exchange(limits[word / kLanes], Limits(next, word));
         const auto count = [&]<bool kNear>() HWY_ATTR {
           return CountBeyond<Picking(kNear, kDims).once, Picking(kNear, kDims).twice>(
-              signs_.PlanesFrom(word), bearing.picks, own_limits, counts != nullptr ? counts + q : nullptr, word);
+              signs_.PlanesFrom(word), bearing.picks, own_limits, counts != nullptr ? counts + q : nullptr,
+              word);
         };
         WordVector rows = hn::Load(d, rows_.words + word);
         if (word == 0 || word < words_)
-          rows = hn::AndNot(bearing.is_near ? count.template operator()<true>()
-                                            : count.template operator()<false>(), rows);
+          rows = hn::AndNot(
+              bearing.is_near ? count.template operator()<true>() : count.template operator()<false>(), rows);
         hn::Store(rows, d, passing[q].words + word);
       }
     }
@@ -233,7 +237,8 @@ HWY_INLINE size_t RowsIn(const Plane& plane) {
   return rows;
 }
 
-// The `wanted` of some rows that lie furthest within their limits, give or take one, and those that tie with them.
+// The `wanted` of some rows that lie furthest within their limits, give or take one, and those that tie with
+// them.
 HWY_INLINE Plane FewestDiffering(const Counts& counts, Plane tied, size_t wanted) {
   Plane chosen = {};
   for (size_t digit = counts.digits; digit-- > 0;) {
