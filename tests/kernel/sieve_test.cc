@@ -10,6 +10,8 @@
 #include "base/ragged.h"
 #include "brute_force.h"
 #include "cases.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/prepare/query_points.h"
 #include "kernel/promise.h"
 #include "kernel/random_rules.h"
 #include "kernel/target.h"
@@ -308,22 +310,35 @@ TEST(Sieve, CountsTheSignsOfVectorsOfEveryWidth) {
   }
 }
 
-// Signs that are picked badly, or weighed wrongly, would only widen the margin, which no other test sees.
-TEST(Sieve, GuessesTheBestRowsFairlyAtEveryWidth) {
+// Worse picks would only widen the margin, which no other test sees. Picks tell as much of a point as their
+// weights' squared cosine with it.
+TEST(Sieve, PicksNearlyAsWellAsSortingWould) {
   for (uint32_t dims = 64; dims <= 640; dims += 64) {
-    Listed listed(Shape::kNoise, 3000, dims, Metric::kCosine, /*is_double=*/false, /*asking=*/100);
-    const Shard shard(listed.input, listed.pool);
-    const Hits hits = shard.Find(listed.SearchFor(20, std::nullopt), listed.pool);
-    const std::vector<Guess> guesses = shard.GuessesAt(listed.queries.matrix(), hits, listed.pool);
-    double errors = 0;
-    double squares = 0;
-    for (size_t i = 0; i < guesses.size(); ++i) {
-      errors += (guesses[i].estimate - hits.merits[i]) / guesses[i].deviation;
-      squares += std::pow(guesses[i].estimate - hits.merits[i], 2);
+    Listed listed(Shape::kNoise, 100, dims, Metric::kCosine, /*is_double=*/false, /*asking=*/200);
+    const kernel::PreparedShard shard(listed.input, listed.pool);
+    const kernel::QueryPoints points(listed.queries.matrix(), shard.space, 1, /*encode=*/true, listed.pool);
+    const kernel::Picking& picking = points.pickings[0];
+    double told = 0;
+    double best = 0;
+    for (size_t query = 0; query < points.size(); ++query) {
+      std::vector<float> sorted(points.point(query), points.point(query) + dims);
+      std::ranges::sort(sorted);
+      double product = 0;
+      double squares = 0;
+      double best_product = 0;
+      for (size_t i = 0; i < picking.picks; ++i) {
+        const size_t rank = i / 2;
+        best_product += (i < picking.twice ? 2 : 1) * std::abs(sorted[i % 2 == 0 ? rank : dims - 1 - rank]);
+        const size_t dim = points.picks_of(query)[i] / kernel::kPlaneBytes;
+        if (dim >= dims) continue;
+        const double weight = (i < picking.once ? 1 : 2) * (i / kernel::kHalfStep % 2 == 0 ? 1 : -1);
+        product += weight * points.point(query)[dim];
+        squares += weight * weight;
+      }
+      told += product * product / squares;
+      best += best_product * best_product / (picking.once + 4 * picking.twice);
     }
-    const auto count = static_cast<double>(guesses.size());
-    EXPECT_NEAR(errors / count, 0, 0.15) << dims;
-    EXPECT_LT(std::sqrt(squares / count * dims), 1.25) << dims;
+    EXPECT_GT(told / best, 0.96) << dims;
   }
 }
 
