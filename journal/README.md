@@ -126,6 +126,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [What only the full job shows](full-job.md) (costs that a rehearsal at a tenth of the size hides)
 - [The large job after the new exchange](large-job.md)
 - [The full job on 600 machines](full-run.md)
+- [A tenth of the full job, on 60 machines](rehearsal.md)
 
 ## The leader
 

@@ -95,8 +95,9 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   // Before glibc 2.38, aligned blocks leave holes that are never used again, and only a trim returns them.
   std::thread([memory_bytes] {
     while (const uint64_t resident = ResidentBytes()) {
-      // Long enough for the next pass to take over a stripe's pages.
-      PageRun::ReleaseIdle(std::chrono::milliseconds(resident > memory_bytes / 8 * 7 ? 0 : 300));
+      // Pages wait for a slow store's next chunk while there is room, and else for the next pass's stripe.
+      const int patience = resident > memory_bytes / 8 * 7 ? 0 : resident > memory_bytes / 2 ? 300 : 10'000;
+      PageRun::ReleaseIdle(std::chrono::milliseconds(patience));
       // A pass can load in a tenth of a second.
       TrimIfGrown();
       std::this_thread::sleep_for(std::chrono::milliseconds(20));

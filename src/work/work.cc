@@ -10,6 +10,19 @@
 #include "work/steps/family.h"
 
 namespace nearjoin {
+namespace {
+
+// The page cache costs several times the CPU of large calls to the disk, and repays that where small reads
+// share its pages. A lone worker's passes would push each other out of it.
+Caching CachingOfChunk(const Plan& plan, const KeyedRows& rows) {
+  constexpr uint64_t kBytesWorthARead = kMiB;
+  const Layout& layout = plan.layout();
+  const uint64_t pieces = uint64_t{layout.passes()} * layout.stripes() * layout.runs_per_stripe();
+  const bool is_swept_alone = layout.passes() > 1 && plan.fleet().workers() == 1;
+  return is_swept_alone || rows.bytes() >= pieces * kBytesWorthARead ? Caching::kUncached : Caching::kCached;
+}
+
+}  // namespace
 
 Work::Work(Plan plan, const Resources& resources)
     : plan_(std::move(plan)),
@@ -68,15 +81,18 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
         SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url, basis));
     WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
-    Product product = yield.make_product(findings);
-    // In a sweep, each pass would push the others out of the page cache. On a cluster, many small reads share
-    // its pages.
-    const bool is_swept =
-        KindAt(plan_, task.step()).is_swept && plan_.layout().passes() > 1 && plan_.fleet().workers() == 1;
-    for (auto& [table, rows] : product)
-      rows = rows.OnScratch(resources_.scratch,
-                            is_swept && table == Selection::ROWS ? Caching::kUncached : Caching::kCached);
-    yield.make_product = YieldOf(std::move(product)).make_product;
+    yield.make_product = [this, in_memory = std::move(yield.make_product),
+                          is_swept = KindAt(plan_, task.step()).is_swept](const Findings& later) {
+      Product product = in_memory(later);
+      for (auto& [table, rows] : product) {
+        rows = rows.OnScratch(resources_.scratch, is_swept && table == Selection::ROWS
+                                                      ? CachingOfChunk(plan_, rows)
+                                                      : Caching::kCached);
+      }
+      return product;
+    };
+    const bool awaits_lists = needs_.FindingToKeep(task.step()) && !findings.trained;
+    if (!awaits_lists) yield.make_product = YieldOf(yield.make_product(findings)).make_product;
   }
   if (!StaysOnItsWorker(StepAt(plan_, task.step()))) yield.make_product = nullptr;
   return yield;

@@ -2,6 +2,8 @@
 
 #include "base/choices.h"
 #include "index/index_planner.h"
+#include "partition/training.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -15,13 +17,26 @@ Yield AddCounts(const TaskRun& task) {
       Product{{Selection::COUNTS, KeyedRows(task.input() ? task.input() : ListCounts().ToBatch())}});
 }
 
+// Queries that will go to scratch are still read during the training, if both surely fit in memory. That
+// keeps the store busy.
+bool QueriesCanAwaitLists(const Plan& plan) {
+  const Snapshot& queries = plan.queries();
+  const uint32_t workers = plan.layout().fewest_workers();
+  const uint64_t bytes =
+      RowsToRead(queries) * queries.dims() * (queries.is_double() ? sizeof(double) : sizeof(float)) +
+      queries.attribute_bytes();
+  return bytes / workers <= plan.worker_bytes() / 8 &&
+         BytesToTrain(plan, workers, plan.fleet().threads()) <= plan.worker_bytes() / 2;
+}
+
 }  // namespace
 
 void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool is_early) {
   Step& source = *plan.mutable_steps(static_cast<int>(reading));
   // Rows that cannot wait in memory for their lists are not read before there are some.
   if (const StepNumber training = FindStep(plan, Step::TRAIN);
-      training && source.keeping() == Step::ON_SCRATCH && !is_early)
+      training && source.keeping() == Step::ON_SCRATCH && !is_early &&
+      !(kind == Step::DEAL_QUERIES && QueriesCanAwaitLists(plan)))
     source.add_after(*training);
   const uint64_t tasks = is_early ? KindAt(plan, reading).early_tasks(plan) : source.tasks();
   const uint64_t counts = std::min(rows, std::min<uint64_t>(plan.fleet().workers(), tasks) * ListsOf(plan));

@@ -1,0 +1,34 @@
+# A tenth of the full job, on 60 machines
+
+The job is 12M x 150M x 256 in 410 clusters, APPROX at k=20. Each of 60 workers of one core has the share that it has in [the full job](full-run.md). The store has 24 machines.
+
+## The questions before the new path
+
+One machine has a quick disk, a page cache that holds everything, and links that cost nothing. So it cannot answer these, and the design rests on them:
+
+1. Does [the elevator](sweeps.md) win on real disks, where it trades requests for bytes?
+2. Where does a worker's core go while the store is read? Shipping the queries can only hide there if it is idle.
+3. Do direct writes spare what the page cache costs?
+
+These are single runs in turn, in seconds, on Zen 5 cores. The second program is `b77b857c`, changed to write all rows past the page cache, and to keep freed pages for 30 s.
+
+| | `5f79d8c` | The elevator, with direct calls |
+|---|---|---|
+| The lists are known | 15 | 12 |
+| The early deal | 54 | 50 |
+| The last read | 195 | 187 |
+| Stripes are ready | 211 | 195 |
+| The rule | 216 | 226 |
+| Scoring ends | 337 | 346 |
+| **Committed** | **349** | **359** |
+| A worker's computing, disk and idle time while scoring | 74, 10, 31 | 69, 14, 32 |
+
+1. **The elevator alone gains nothing.** Stripes are ready sooner, but workers still idle for a quarter of the scoring.
+2. **A worker idles for 60% of the reading**, about 100 s. So the queries' routing and shipping fit there.
+3. **Direct calls pay only if they are large.** Each request to the disk leaves the virtual machine, for about 0.1 ms of CPU. That was 13 s of one worker's, and the sample, which fetches single values, took 26 s in place of 4.
+   On one machine with four workers, whose calls were large, direct calls took a quarter of the slice from 70 core-seconds to 54, in one run each. Keeping freed pages alone gave 67.
+
+So a reader's chunk bypasses the cache only if each stripe takes 1 MiB of it. Freed pages wait for 10 s while half of the memory is free, since a slow store brings a chunk only every few seconds.
+The store also idled while the lists were trained, so queries are now read meanwhile if they surely fit in memory.
+
+The commit took 12 s, most of it to read every part back. That could begin during the last blocks, but a part would then go unchecked for longer. It stays.
