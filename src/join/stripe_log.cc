@@ -58,9 +58,7 @@ bool StripeLog::is_coded() const {
   return std::ranges::all_of(pieces_, [](const auto& piece) { return piece->codes() != nullptr; });
 }
 
-void StripeLog::Prefetch() const {
-  std::ranges::for_each(pieces_.front()->slots(), &HeldRows::PrefetchVectors);
-}
+void StripeLog::Prefetch() const { std::ranges::for_each(slots_, &HeldRows::PrefetchVectors); }
 
 Batch StripeLog::CarriedColumns(std::span<const uint64_t> positions) const {
   Require(numbers_.has_value(), "a stripe with carried columns");

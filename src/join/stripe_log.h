@@ -58,7 +58,7 @@ class StripeLog {
 
   // If so, a small tile is cheap.
   bool is_coded() const;
-  // Starts the disk on the values that a stop will load.
+  // Starts the disk on its values, for a stop.
   void Prefetch() const;
 
   // Returns the position and then the carried columns of each of these rows, in any order. `positions` must

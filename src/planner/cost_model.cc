@@ -186,7 +186,8 @@ class Model {
 
   // Of the stripes that a worker holds.
   double CodedShare(const Layout& layout) const {
-    const uint64_t coded = layout.coded_rows() / std::max<uint64_t>(layout.piece_rows(), 1);
+    const uint64_t rows = shape_.listings() * DivideUp(shape_.base_rows, layout.stripes());
+    const uint64_t coded = layout.coded_rows() / (rows + rows / 16);
     return std::min(1.0, static_cast<double>(coded) / layout.stripes_per_worker());
   }
 

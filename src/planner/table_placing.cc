@@ -65,6 +65,7 @@ constexpr double kPairsWorthATask = 1 << 18;
 
 // Under an elevator, a stripe may be so many times its room, and a worker may hold so many times its share.
 constexpr double kLargestPiecedStripe = 4.0 / 3;
+constexpr double kUsualErrorOfSample = 8.0 / 7;
 constexpr uint64_t kMostSharesHeld = 3;
 // An inbox has room for each of a worker's queries so many times, since some holders are far busier than
 // most.
@@ -275,6 +276,12 @@ struct Placer : MemoryBudget {
     return RoundUp(queries * shape.query_bytes(), kMiB);
   }
 
+  // The values beyond a stripe's first piece are fetched singly, so few stripes should have any.
+  uint64_t PieceRows(const Layout& layout) const {
+    const bool may_err = layout.has_elevator() && layout.deals_early() && layout.stripes() > 1;
+    return StripeRows(layout) * (may_err ? kUsualErrorOfSample : 1);
+  }
+
   uint64_t FewestCodedRows(const Layout& layout) const {
     return std::ceil(StripeRows(layout) * kLargestPiecedStripe);
   }
@@ -300,9 +307,10 @@ struct Placer : MemoryBudget {
     const uint64_t rows = shape.base_rows / (uint64_t{layout.stripes()} * layout.passes());
     const uint64_t trial = Shard::BytesForTrial(rows, shape.dims, shape.neighbours());
     if (!layout.values_on_scratch()) return std::min(fleet.threads(), layout.stripes()) * trial;
-    const double values = StripeRows(layout) * shape.row_bytes();
-    const double slot = layout.exchanges_base() ? values / layout.slots_per_stripe() : 0;
-    return trial + values + fleet.threads() * kernel::Vectors::kMostFetchedBytes +
+    const double slot =
+        layout.exchanges_base() ? StripeRows(layout) * shape.row_bytes() / layout.slots_per_stripe() : 0;
+    return trial + PieceRows(layout) * shape.row_bytes() +
+           fleet.threads() * kernel::Vectors::kMostFetchedBytes +
            (slot > 2 * SmallSlotBytes(layout) ? kCopiesWhileMoving * layout.loads_per_worker() * slot : 0);
   }
 
@@ -414,7 +422,7 @@ struct Placer : MemoryBudget {
         (held - std::min(held, StripesAfterLoss(layout, Survivors(workers)))) * RoomOfStripe(layout).memory +
         (HasEvenBlocks(shape) ? 0 : holding_bytes / 6);
     const uint64_t spare = std::max(SpareRoom(layout, workers).memory, kept + 1) - kept - 1;
-    const uint64_t wanted = held * layout.piece_rows();
+    const uint64_t wanted = std::max(held * StripeRows(layout), layout.coded_rows());
     const uint64_t room = spare > 0 ? spare + YieldedBytes(layout, wanted) : 0;
     layout.set_coded_rows(std::clamp<uint64_t>(wanted, layout.coded_rows(),
                                                layout.coded_rows() + room / CodeBytesPerRow(layout)));
@@ -476,7 +484,7 @@ struct Placer : MemoryBudget {
     layout.set_query_bundles(bundles ? DivideUp(shape.queries, kRangesPerBundle * layout.range_rows()) : 0);
     CutSlots(workers, layout);
     SetMostStripeRows(StripeRows(layout), layout);
-    layout.set_piece_rows(layout.has_elevator() ? StripeRows(layout) : 0);
+    layout.set_piece_rows(layout.has_elevator() ? PieceRows(layout) : 0);
     layout.set_coded_rows(layout.has_elevator() ? FewestCodedRows(layout) : 0);
   }
 

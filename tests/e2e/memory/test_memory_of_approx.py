@@ -3,7 +3,8 @@
 import json
 
 import numpy as np
-from harness import peak_mib
+import pytest
+from harness import peak_mib, wait_until
 from oracle import make_table, read_table, write_inputs
 from peaks import noise, run_within
 
@@ -100,3 +101,39 @@ def assert_same_rows_in_little_memory(nearjoin, tmp_path, queries, base):
     for passes in (1, 2):
         run_within(nearjoin, 200, *join, "--passes", passes)
         assert read_table(tmp_path / "out").sort_by("query_id") == expected
+
+
+@pytest.mark.parametrize("loses_one", [False, True], ids=["undisturbed", "a worker is lost"])
+def test_workers_sweep_a_sorted_base_whose_codes_do_not_fit(nearjoin, start_cluster, tmp_path, loses_one):
+    centres = noise(200, 64)
+    base = np.repeat(centres, 7000, axis=0) + np.float32(0.3) * noise(1_400_000, 64, seed=1)
+    tables = (
+        make_table(clustered(100_000, centres, 0.3, seed=2)),
+        make_table(base, shop=np.arange(len(base)) % 7),
+    )
+    join = [
+        *write_inputs(tmp_path, *tables, row_group_size=20_000),
+        "--approx",
+        "-k",
+        5,
+        "--base-columns",
+        "shop",
+    ]
+    order = [("query_id", "ascending"), ("rank", "ascending")]
+    nearjoin.run(*join, "--memory", "8G", "--threads", 4)
+    expected = read_table(tmp_path / "out").sort_by(order)
+
+    cluster = start_cluster(4, "--threads", 1, "--memory", "240M")
+    join += ["--cluster", cluster.file, "--force-scratch"]
+    layout = nearjoin.json("explain", *join[1:])["layout"]
+    assert layout["has_elevator"]
+    assert layout["coded_rows"] < len(base) / 4
+    job = nearjoin.start(*join, "--job-id", "night")
+    status = ["status", "night", "--cluster", cluster.file, "--json"]
+    workers = list(cluster.workers)
+    if loses_one:
+        wait_until(lambda: '"scoring"' in nearjoin.run(*status, code=None).stdout)
+        cluster.kill(workers.pop())
+    assert job.wait() == 0, job.stderr.read()
+    assert read_table(tmp_path / "out").sort_by(order) == expected
+    assert max(peak_mib(worker["pid"]) for worker in workers) <= 240
