@@ -46,8 +46,8 @@ def _fits(value: Any, kind: Any) -> bool:
         return is_table or any(_fits(value, part) for part in parts)
     if isinstance(value, bool | np.bool_):
         return origin is bool
-    if origin is Literal:  # The program names the choices.
-        return isinstance(value, str)
+    if origin is Literal:  # The program names the choices, where there are several.
+        return isinstance(value, str) and (len(parts) > 1 or value in parts)
     if origin is IcebergTable:
         return is_iceberg_table(value)
     if origin is os.PathLike:

@@ -11,7 +11,7 @@ from nearjoin._errors import UsageError
 from nearjoin._iceberg import as_output
 from nearjoin._iceberg.places import FOLDER_SUFFIX, IcebergTable
 from nearjoin._inputs import HasSchema, Scan, locate_stored
-from nearjoin._options import ClientOptions, JoinOptions, Location, Locations, as_k
+from nearjoin._options import ClientOptions, JoinOptions, K, Location, Locations, as_k
 from nearjoin._process import run
 from nearjoin._result import Result
 from nearjoin._storage import private_folder
@@ -21,7 +21,7 @@ from nearjoin._storage import private_folder
 def submit(
     queries: Locations | HasSchema | Scan,
     base: Locations | HasSchema | Scan,
-    k: int | None = None,
+    k: K = None,
     *,
     out: Location | IcebergTable,
     cluster: Location,

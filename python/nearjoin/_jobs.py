@@ -10,7 +10,7 @@ from nearjoin._errors import Error
 from nearjoin._iceberg import as_output
 from nearjoin._iceberg.places import IcebergTable
 from nearjoin._inputs import HasSchema, Scan, TableLike, hand_over, locate_stored
-from nearjoin._options import IndexOptions, JoinOptions, Location, Locations, as_k
+from nearjoin._options import IndexOptions, JoinOptions, K, Location, Locations, as_k
 from nearjoin._output import Output
 from nearjoin._process import NOTE_OF_EXIT, NOTE_OF_OFFER, Report, if_interrupted, run
 from nearjoin._result import Inputs, Result
@@ -32,7 +32,7 @@ class Index:
 def join(
     queries: TableLike,
     base: TableLike,
-    k: int | None = None,
+    k: K = None,
     *,
     out: Location | IcebergTable | None = None,
     exclude: TableLike | None = None,
@@ -45,7 +45,8 @@ def join(
     Args:
         queries, base: A path, glob or s3:// URL, or a list of them; a table of Arrow, pandas, polars,
             DuckDB, Delta, Iceberg or Lance; or a matrix, whose ids are its row numbers.
-        k: By default 20. Under a threshold, the default fails the job if a query has more matches.
+        k: By default 20. Under a threshold, the default fails the job if a query has more matches,
+            and "all" gives every match.
         out: The path of a Delta table or of a file ending in .parquet, or a PyIceberg table. By default
             the result is only returned.
         exclude: A table, in any such form, of the `query_id` and `base_id` of pairs to leave out.

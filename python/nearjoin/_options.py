@@ -16,6 +16,7 @@ Location = str | os.PathLike[str]
 
 Locations = Location | Sequence[Location]
 
+K = int | Literal["all"] | None
 Columns = str | Sequence[str]
 PartitionValue = str | bool | int | float | Decimal | UUID | datetime.date | np.datetime64 | None
 
@@ -116,7 +117,7 @@ def as_arguments(options: Mapping[str, object]) -> list[str]:
     return arguments
 
 
-def as_k(k: int | None) -> list[str]:
+def as_k(k: K) -> list[str]:
     """The program must know whether the caller chose it."""
     return [] if k is None else ["-k", str(k)]
 

@@ -1,5 +1,8 @@
+#include <absl/time/clock.h>
+
 #include "cli/commands.h"
 #include "cli/connect.h"
+#include "cli/deadline.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
 #include "plan/spec.h"
@@ -10,14 +13,14 @@ namespace nearjoin {
 namespace {
 
 constexpr uint32_t kStoreThreads = 32;
-constexpr uint32_t kMaxWorkers = 100'000;
 
 struct ExplainSettings {
   JobSpec spec;
   uint64_t query_rows = 0;
   uint64_t base_rows = 0;
   uint32_t dims = 0;
-  uint32_t workers = 1;
+  uint32_t workers = 0;  // Not given.
+  std::optional<double> deadline_seconds;
   MachineSettings machine;
   ClusterSettings cluster;
   Speeds speeds{0, 0, 0};  // Those that the user stated.
@@ -31,7 +34,7 @@ Speeds FindSpeeds(const ExplainSettings& settings, const Fleet& fleet) {
   return speeds;
 }
 
-Explanation FindExplanation(const ExplainSettings& settings, const Fleet& fleet) {
+Plan FindJob(const ExplainSettings& settings, const Fleet& fleet) {
   // The checks of a real join, with stand-ins for the places that were not named.
   JobSpec checked;
   checked.set_out("OUT");
@@ -43,14 +46,14 @@ Explanation FindExplanation(const ExplainSettings& settings, const Fleet& fleet)
   if (settings.dims > 0 && used_dims > settings.dims)
     throw Error(ErrorKind::kUsage, "--use-dims is more than --dims");
   if (settings.dims > 0)
-    return ExplainSizes(settings.spec, settings.query_rows, settings.base_rows,
-                        used_dims > 0 ? used_dims : settings.dims, fleet, FindSpeeds(settings, fleet));
+    return JobOfSizes(settings.spec, settings.query_rows, settings.base_rows,
+                      used_dims > 0 ? used_dims : settings.dims);
   if (settings.spec.base().url().empty()) {
     throw Error(ErrorKind::kUsage, "there is no job to explain",
                 "give --queries and --base, or --query-rows, --base-rows and --dims");
   }
   Pool pool(kStoreThreads);
-  return ExplainTables(*OpenStore(), settings.spec, fleet, FindSpeeds(settings, fleet), pool);
+  return JobOfTables(*OpenStore(), settings.spec, fleet, pool);
 }
 
 Fleet FindFleet(const ExplainSettings& settings) {
@@ -61,7 +64,7 @@ Fleet FindFleet(const ExplainSettings& settings) {
   }
   const MachineSettings machine = WithDefaults(settings.machine);
   Fleet fleet;
-  fleet.set_workers(settings.workers);
+  fleet.set_workers(std::max(settings.workers, 1U));
   fleet.set_threads(machine.threads);
   fleet.set_memory_bytes(machine.memory_bytes);
   fleet.set_scratch_bytes(machine.scratch.most_bytes.value_or(0));
@@ -75,13 +78,18 @@ Json TableJson(const Snapshot& table) {
 }
 
 void Explain(ExplainSettings& settings, Console& console) {
-  const Fleet fleet = FindFleet(settings);
-  const auto [shape, prediction, plan] = FindExplanation(settings, fleet);
+  Fleet fleet = FindFleet(settings);
+  const Speeds speeds = FindSpeeds(settings, fleet);
+  const Plan job = FindJob(settings, fleet);
+  if (settings.deadline_seconds && settings.workers == 0)
+    fleet.set_workers(FewestWorkersWithin(*settings.deadline_seconds, job, fleet, speeds));
+  const auto [shape, prediction, plan] = ExplainJob(job, fleet, speeds);
+  const bool wants_all = settings.spec.k() == kEveryMatch;
   const Layout& layout = prediction.layout;
   console.Record({{"queries", shape.queries},
                   {"base_rows", shape.base_rows},
                   {"dims", shape.dims},
-                  {"k", shape.k},
+                  {"k", wants_all ? Json("all") : Json(settings.spec.k())},
                   {"query_table", TableJson(plan.queries())},
                   {"base_table", TableJson(plan.base())},
                   {"seconds", prediction.seconds()},
@@ -96,7 +104,8 @@ void Explain(ExplainSettings& settings, Console& console) {
                   {"fleet", JsonOf(fleet)},
                   {"layout", JsonOf(layout)}});
   console.Say("Job:         {} queries x {} base rows x {} dims, k = {}", FormatCount(shape.queries),
-              FormatCount(shape.base_rows), shape.dims, shape.k);
+              FormatCount(shape.base_rows), shape.dims,
+              wants_all ? "all" : std::to_string(settings.spec.k()));
   console.Say("Workers:     {}, each with {} threads and {}", FormatCount(fleet.workers()), fleet.threads(),
               FormatBytes(fleet.memory_bytes()));
   if (layout.most_workers() > 0)
@@ -114,8 +123,12 @@ void Explain(ExplainSettings& settings, Console& console) {
     console.Say("             {} if a quarter of the workers die at the start",
                 FormatSeconds(prediction.seconds_with_loss()));
   }
+  if (settings.deadline_seconds) {
+    console.Say("Deadline:    in {}, which it would {}", FormatSeconds(*settings.deadline_seconds),
+                prediction.seconds_with_loss() <= *settings.deadline_seconds ? "meet" : "miss");
+  }
   const bool may_prune = !settings.spec.approx() && !settings.spec.tuning().no_prune();
-  if (may_prune && FindSpeeds(settings, fleet).core_ops == Speeds().core_ops) {
+  if (may_prune && speeds.core_ops == Speeds().core_ops) {
     console.Say("That assumes no pruning, and clustered data can score 30 times as fast. To count it, give");
     console.Say("--core-speed, or the --cluster that has joined this base before.");
   }
@@ -140,6 +153,18 @@ void AddFleetOptions(CLI::App& command, ExplainSettings& settings) {
   command.add_option("--workers", settings.workers, "How many workers (default: 1)")
       ->transform(WholeNumber(1, kMaxWorkers))
       ->type_name("N")
+      ->group("Running");
+  command
+      .add_option_function<std::string>(
+          "--deadline",
+          [&settings](const std::string& text) {
+            const absl::Time now = absl::Now();
+            settings.deadline_seconds =
+                absl::ToDoubleSeconds(ParseDeadline(text, now, absl::LocalTimeZone()) - now);
+          },
+          "Without --workers, find the fewest that would end by then with a quarter lost, such as 4h or "
+          "06:00")
+      ->type_name("TIME")
       ->group("Running");
   AddMachineOptions(command, settings.machine, "of each worker");
   AddClusterOptions(command, settings.cluster)

@@ -213,15 +213,20 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
             *spec.mutable_queries());
   AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
-  job.Option<uint32_t>(
-         "-k", "N",
+  job.Option<std::string>(
+         "-k", "N|all",
          std::format("Neighbours for each query (default: {}, and fail if a threshold passes more)",
                      kDefaultK),
-         [&spec](uint32_t k) {
-           spec.set_k(k);
+         [&spec](const std::string& k) {
+           if (k != "all") ValidateK(std::stoull(k));
+           spec.set_k(k == "all" ? kEveryMatch : std::stoul(k));
            spec.clear_k_is_default();
          })
-      ->transform(AtLeastOne());
+      ->transform([](std::string k) {
+        if (const std::string fault = k == "all" ? "" : AtLeastOne().operator()(k); !fault.empty())
+          throw CLI::ValidationError(fault + ", or 'all'");
+        return k;
+      });
   job.Option<std::string>(
       "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
       [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });

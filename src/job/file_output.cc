@@ -21,6 +21,7 @@
 #include "job/output.h"
 #include "job/verdicts.h"
 #include "join/result.h"
+#include "plan/spec.h"
 #include "plan/status.h"
 #include "store/access.h"
 #include "store/arrow_file.h"
@@ -232,7 +233,8 @@ class FileOutput : public Output {
   uint64_t ExpectedBytes() const {
     constexpr uint64_t kRowBytes = 10;
     return kRowBytes * ExpectedMatches(plan_.queries()) *
-           std::min<uint64_t>(plan_.spec().k(), ExpectedMatches(plan_.base()));
+           std::min<uint64_t>(HasThreshold(plan_.spec()) ? 1 : plan_.spec().k(),
+                              ExpectedMatches(plan_.base()));
   }
 
   std::string Companions() const { return PartRoot(plan_) + "/" + CompanionFolder(plan_); }

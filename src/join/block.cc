@@ -223,8 +223,7 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   merge_those_of(Step::SCORE);
   if (findings.router && plan.layout().passes() > 1 && size > 0) {
     if (step.kind() == Step::PROBE_FURTHER) {
-      block.bearings =
-          WithFirstFloors(block.bearings, block.best, k, ThresholdsIn(plan, step, block.queries));
+      block.bearings = WithFirstFloors(block.bearings, block.best, k, ThresholdsOf(plan, block.queries));
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
                findings.probing->mean_probes() * size <= MostProbes(plan)) {
       const auto first =
@@ -284,12 +283,6 @@ size_t MostProbes(const Plan& plan) {
   const size_t sharers = layout.has_elevator() ? DivideUp(layout.blocks_per_worker(), kBlocksPlannedFor) : 1;
   return SizeOf("probes", kProbesPlannedFor,
                 layout.span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe / sharers);
-}
-
-// The sample ignores the threshold, so that queries without a match still show how far they would probe.
-std::vector<double> ThresholdsIn(const Plan& plan, const Step& step, const Rows& queries) {
-  return step.kind() == Step::ANSWER_SAMPLE ? std::vector(queries.size(), kNoFloor)
-                                            : ThresholdsOf(plan, queries);
 }
 
 }  // namespace nearjoin

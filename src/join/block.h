@@ -72,7 +72,4 @@ Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<
 // How many probes one search, or one block, may hold.
 size_t MostProbes(const Plan& plan);
 
-// The lowest merit that the step's searches want, for each of a block's queries.
-std::vector<double> ThresholdsIn(const Plan& plan, const Step& step, const Rows& queries);
-
 }  // namespace nearjoin

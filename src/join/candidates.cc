@@ -46,7 +46,8 @@ class RowRanking {
   size_t Unite(std::span<const uint32_t> best, Run run, std::span<uint32_t> out) const {
     size_t count = 0;
     size_t next = 0;
-    absl::flat_hash_set<std::string_view> groups(groups_ ? out.size() : 0);
+    absl::flat_hash_set<std::string_view> groups(
+        groups_ ? std::min(out.size(), best.size() + run.end - run.first) : 0);
     // A query that goes on to meet every row meets some again, and then with no cap.
     const auto take = [&](uint32_t row) {
       if (groups_ && groups_->value_length(row) > 0 && !groups.insert(groups_->GetView(row)).second) return;
@@ -144,7 +145,7 @@ Candidates Merge(const Candidates& known, std::span<const PartialCandidates> fou
   const Ragged<uint32_t> runs_of_query = GroupBy(query_of_run, known.queries());
   const RowRanking ranking(*merged.rows);
   std::vector<uint32_t> chosen(std::min<size_t>(first, known.queries() * k));
-  std::vector<uint32_t> scratch(k);
+  std::vector<uint32_t> scratch(std::min(k, first));
   for (size_t query = 0; query < known.queries(); ++query) {
     uint32_t* best = chosen.data() + merged.offsets[query];
     size_t count = known.offsets[query + 1] - known.offsets[query];

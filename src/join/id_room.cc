@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.h"
 #include "exchange/product.h"
+#include "join/many_matches.h"
 #include "plan/spec.h"
 #include "table/rows.h"
 
@@ -21,8 +22,9 @@ uint64_t BytesOfIds(const Candidates& candidates) {
 
 RoomForIds::RoomForIds(const Plan& plan, uint64_t id_bytes, uint64_t copied_bytes) {
   const uint64_t most = plan.bounds().span_id_bytes();
-  const uint64_t usual =
-      uint64_t{plan.layout().span_rows()} * NeighboursSought(plan.spec()) * plan.base().mean_id_bytes();
+  const uint64_t usual = std::max(uint64_t{plan.layout().span_rows()} * PlannedNeighbours(plan),
+                                  plan.bounds().span_candidates()) *
+                         plan.base().mean_id_bytes();
   // The bound rests on estimates of all the other memory.
   const bool is_unusual = id_bytes > std::max(2 * usual, kMiB);
   if (id_bytes > most || (is_unusual && claim_.emplace(copied_bytes).lacking_bytes().value_or(0) > 0))

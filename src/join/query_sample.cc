@@ -88,8 +88,9 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
 
 // The held-out answers or the others, as the calibration takes them. They outlive it.
 ivf::Truth TruthOf(bool held_out, const Plan& plan, const Batch& answers) {
-  ivf::Truth truth{.queries = Rows{answers}.vectors(),
-                   .sought_share = plan.spec().k() / static_cast<double>(ExpectedMatches(plan.base()))};
+  ivf::Truth truth{
+      .queries = Rows{answers}.vectors(),
+      .sought_share = KOfMethod(plan.spec()) / static_cast<double>(ExpectedMatches(plan.base()))};
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
     if (IsHeldOut(plan, KeysOf(*answers)[query]) != held_out) continue;
     const auto lists = OfQuery<uint32_t>(*answers, kNeighbourLists, query);
@@ -164,7 +165,7 @@ Probing Judged(const JobSpec& spec, const Lists& lists, ProbeRule rule, const iv
 
 uint64_t ExpectedSampleSize(const Plan& plan) {
   const uint64_t queries = ExpectedMatches(plan.queries());
-  uint64_t wanted = ivf::SampledQueries(queries, plan.spec().k());
+  uint64_t wanted = ivf::SampledQueries(queries, KOfMethod(plan.spec()));
   if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
   // A quarter is held out, and the sample's size is a matter of chance.
   const uint64_t to_vouch = ivf::FewestToVouch(plan.spec().recall()) * 3 / 2;
@@ -210,7 +211,7 @@ std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const 
 }
 
 uint32_t NeighboursOfSampled(const Plan& plan, bool is_held_out) {
-  return UsesQuarter(plan) && !is_held_out ? DivideUp(plan.spec().k(), 4U) : NeighboursSought(plan.spec());
+  return UsesQuarter(plan) && !is_held_out ? DivideUp(plan.spec().k(), 4U) : NeighboursOfSample(plan.spec());
 }
 
 void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64_t> positions,
@@ -226,7 +227,7 @@ void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64
 }
 
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
-  return NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0);
+  return NeighboursOfMethod(spec) + (spec.exclude_self() ? stored.most_repeats() : 0);
 }
 
 Batch AnswersOf(const Plan& plan, const Block& block) {
@@ -243,7 +244,7 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
     const auto own = MeritsOf(best, query).first(std::min(sought, MeritsOf(best, query).size()));
     const double threshold = thresholds[query];
     floors.push_back(own.size() < sought ? threshold : std::max(threshold, own.back()));
-    const size_t count = MatchesAmong(own, spec.k(), threshold).size();
+    const size_t count = MatchesAmong(own, KOfSample(spec), threshold).size();
     hashes.push_back(HashOfScores(own.first(count)));
     const size_t kept = std::min(count, most_kept);
     for (size_t i = 0; i < kept; ++i)
@@ -299,9 +300,9 @@ void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, R
   for (size_t query = 0; query < positions.size(); ++query) {
     const auto found = std::ranges::equal_range(keys, SampleKey(plan, positions[query]));
     const auto number = static_cast<int>(found.begin() - keys.begin());
-    if (!found.empty() &&
-        probing.doubted_answers(number) ==
-            HashOfScores(MatchesAmong(MeritsOf(block.best, query), plan.spec().k(), thresholds[query])))
+    if (!found.empty() && probing.doubted_answers(number) ==
+                              HashOfScores(MatchesAmong(MeritsOf(block.best, query), KOfSample(plan.spec()),
+                                                        thresholds[query])))
       receipt.add_cleared_doubts(number);
   }
 }

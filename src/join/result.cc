@@ -212,12 +212,16 @@ void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt) {
   for (int64_t query = 0; query < std::ssize(block.best.offsets) - 1; ++query) {
     if (block.best.offsets[query + 1] - block.best.offsets[query] <= spec.k()) continue;
     receipt.set_queries_cut_off(receipt.queries_cut_off() + 1);
-    if (!spec.k_is_default() || receipt.has_refusal()) continue;
+    if (!(spec.k_is_default() || spec.k() == kEveryMatch) || receipt.has_refusal()) continue;
+    const std::string fact =
+        std::format("query '{}' has more than {} matches within the threshold",
+                    table::IdText(*block.queries.batch->column(Rows::kId), query), spec.k());
     *receipt.mutable_refusal() = ToFailure(
-        Error(ErrorKind::kUsage,
-              std::format("query '{}' has more than {} matches within the threshold, and -k was not given",
-                          table::IdText(*block.queries.batch->column(Rows::kId), query), spec.k()),
-              std::format("set -k to the most matches that a query should get, up to {}", kMaxK)));
+        spec.k_is_default()
+            ? Error(ErrorKind::kUsage, fact + ", and -k was not given",
+                    std::format("set -k to the most matches that a query should get, up to {}, or to all",
+                                kMaxK))
+            : Error(ErrorKind::kUsage, fact, "tighten the threshold, or give -k a number"));
   }
 }
 

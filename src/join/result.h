@@ -47,7 +47,8 @@ ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, Res
 Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
                  const std::vector<Batch>& carried, const arrow::Schema& schema);
 
-// Counts the block's queries that have more than k matches. If nobody chose that k, one refuses the job.
+// Counts the block's queries that have more than k matches. Unless that k was chosen as a number, one refuses
+// the job.
 void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt);
 
 }  // namespace nearjoin

@@ -7,6 +7,7 @@
 
 #include "base/count_up.h"
 #include "exchange/product.h"
+#include "join/many_matches.h"
 #include "join/score_bounds.h"
 #include "plan/spec.h"
 
@@ -102,13 +103,20 @@ Answers RunningAnswers::Search(uint32_t block, const StripeLog& stripe,
                                const std::function<Candidates(const TileInput&)>& score) const {
   const Kept& kept = At(block);
   std::vector<Candidates> spans;
-  for (size_t first = 0; first < kept.queries.size(); first += spans.back().queries()) {
-    const size_t count = std::min<size_t>(plan_.layout().span_rows(), kept.queries.size() - first);
+  uint64_t bytes = 0;
+  for (size_t first = 0, count = plan_.layout().span_rows(); first < kept.queries.size();) {
+    count = std::min(count, kept.queries.size() - first);
     const TileInput tile{
         .queries = {kept.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count))},
         .floors = FloorsOf(AnswersOf(block).best.Slice(first, count), NeighboursSought(plan_.spec()),
                            std::span(kept.thresholds).subspan(first, count))};
-    spans.push_back(score(tile));
+    if (Candidates found = score(tile); AreCrowded(plan_, count, found)) {
+      count /= 2;
+    } else {
+      RequireRoom(bytes += found.size() > 0 ? BytesToCopy(found.rows) : 0);
+      spans.push_back(std::move(found));
+      first += count;
+    }
   }
   Answers found{Concatenate(spans)};
   if (found.best.size() > 0 && !plan_.spec().base().columns().empty()) {
@@ -125,8 +133,11 @@ void RunningAnswers::Add(uint32_t block, const Answers& found) {
   kept.answers = Merge(kept.answers, {&found, 1}, NeighboursSought(plan_.spec()));
   const auto& [best, carried] = kept.answers;
   const uint64_t bytes = BytesToCopy(best.rows) + (carried ? BytesToCopy(carried) : 0);
-  bytes_ += bytes - std::exchange(kept.bytes, bytes);
-  if (bytes_ <= plan_.bounds().answer_bytes()) return;
+  RequireRoom(bytes_ += bytes - std::exchange(kept.bytes, bytes));
+}
+
+void RunningAnswers::RequireRoom(uint64_t bytes) const {
+  if (bytes <= plan_.bounds().answer_bytes()) return;
   throw Error(ErrorKind::kUsage, DoesNotFit("the queries' answers", plan_.bounds().answer_bytes()).what(),
               "raise --memory, split the queries, or give --passes 1 and enough scratch for the base");
 }

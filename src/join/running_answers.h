@@ -56,6 +56,7 @@ class RunningAnswers {
 
   Kept& At(uint32_t block) const;
   Answers AnswersOf(uint32_t block) const;
+  void RequireRoom(uint64_t bytes) const;
 
   const Plan& plan_;
   mutable std::mutex mutex_;  // Guards the next two.

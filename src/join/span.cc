@@ -6,7 +6,10 @@
 
 #include "base/arithmetic.h"
 #include "base/checksum.h"
+#include "base/count_up.h"
 #include "join/id_room.h"
+#include "join/many_matches.h"
+#include "join/score_bounds.h"
 #include "partition/task_io.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -23,7 +26,7 @@ double ProbesOfQuery(const Plan& plan, const Step& step, const Findings& finding
 }
 
 size_t MostQueries(const Plan& plan, const Step& step, const Findings& findings) {
-  const double planned = plan.layout().span_rows();
+  const double planned = SpanRowsIn(plan, step.kind());
   return static_cast<size_t>(
       std::min(planned, std::ceil(MostProbes(plan) / std::max(1.0, ProbesOfQuery(plan, step, findings)))));
 }
@@ -56,7 +59,7 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : plan_(&plan),
       stripes_{step.pass() * plan.layout().stripes(), plan.layout().stripes()},
-      neighbours_(NeighboursSought(plan.spec())),
+      neighbours_(NeighboursIn(plan, step.kind())),
       // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
       spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
       is_last_search_(step.writes_result()),
@@ -72,9 +75,11 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
   const size_t count = itinerary_->TakenOf(offered);
   keyed = keyed->Slice(0, static_cast<int64_t>(count));
   queries_ = QueriesOfTile(plan.spec(), {keyed});
+  if (step.kind() != Step::ANSWER_SAMPLE && count > 0)
+    share_of_room_ = static_cast<double>(count) / static_cast<double>(block.queries.size());
   if (count > 0) sum_of_positions_ = SumOfPositions(queries_.positions());
   best_ = block.best.Slice(first, count);
-  thresholds_ = std::make_shared<const std::vector<double>>(ThresholdsIn(plan, step, {keyed}));
+  thresholds_ = std::make_shared<const std::vector<double>>(ThresholdsOf(plan, {keyed}));
   floors_ = FloorsOf(best_, neighbours_, *thresholds_, spare_);
 }
 
@@ -85,6 +90,9 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   for (const auto& [party, candidates, stripe, fingerprint] : results) {
     Require(!stripe || fingerprint == partition_->fingerprints().at(*stripe),
             "all workers to cut the base alike");
+    // Its holder may then have stopped early.
+    if (AreCrowded(*plan_, size(), candidates, share_of_room_))
+      throw CrowdedError(queries_, party->Members(size()), candidates);
     all_ids += BytesOfIds(candidates);
     most_ids = std::max(most_ids, BytesOfIds(candidates));
     if (candidates.size() > 0) found.push_back({party->Members(size()), candidates});
@@ -96,6 +104,8 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
     const RoomForIds room(*plan_, most_ids, all_ids > most_ids ? all_ids + most_ids : 0);
     merged.best_ = Merge(best_, found, neighbours_);
   }
+  if (AreCrowded(*plan_, size(), merged.best_, share_of_room_))
+    throw CrowdedError(queries_, CountUpTo(size()), merged.best_);
   // They are copied once more when the block is written or handed on.
   const RoomForIds room(*plan_, BytesOfIds(merged.best_), BytesOfIds(merged.best_));
   merged.floors_ = FloorsOf(merged.best_, neighbours_, *thresholds_, spare_);

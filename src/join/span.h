@@ -2,6 +2,7 @@
 // A span is immutable: each step gives a new one, so it may run on any thread, and be repeated.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <memory>
 #include <optional>
@@ -52,7 +53,7 @@ class Span {
   // Once the search is over.
   Candidates best() const { return is_last_search_ ? Uncapped(best_) : best_; }
 
-  // Throws if a result is from other rows than its stripe should have.
+  // Throws if a result is from other rows than its stripe should have, or if the queries are crowded.
   Span Merged(const std::vector<VisitResult>& results) const;
   // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
   // merged first. A round with no visits means that the search is over.
@@ -76,6 +77,7 @@ class Span {
   std::shared_ptr<const std::vector<double>> thresholds_;
   uint32_t spare_;  // Of the neighbours, those that only tell a cut-off.
   bool is_last_search_;
+  double share_of_room_ = INFINITY;  // Of its block's, for matches.
   std::optional<float> margin_;
   Rows queries_;  // With Columns::OfTile.
   uint64_t sum_of_positions_ = 0;

@@ -11,6 +11,7 @@
 #include "exchange/keys.h"
 #include "join/block.h"
 #include "join/id_room.h"
+#include "join/many_matches.h"
 #include "join/query_sample.h"
 #include "join/ranked_condition.h"
 #include "join/row_filter.h"
@@ -132,7 +133,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
       ids_(*labels_->column(kIdLabel)) {
   if (labels_->num_rows() == 0) return;
   ShardInput input{.metric = MetricOf(plan.spec()),
-                   .expected_k = NeighboursSought(plan.spec()),
+                   .expected_k = PlannedNeighbours(plan),
                    .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
                    .prune = !plan.spec().tuning().no_prune()};
   if (std::isfinite(ThresholdOf(plan.spec()))) input.expected_threshold = ThresholdOf(plan.spec());
@@ -230,13 +231,22 @@ void Stripe::WeighCarriedColumns(const std::vector<Batch>& loaded, Pool& pool) {
 
 Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool,
                      const FetchVectors& fetch) const {
+  return FindMatches(plan, kind, tile, [&](const TileInput& some, uint32_t k) {
+    // Each thread would take memory for all of such a k.
+    Pool this_thread;
+    return ScoreBest(plan, kind, some, k, k > kMaxK + 1 ? this_thread : pool, fetch);
+  });
+}
+
+Scored Stripe::ScoreBest(const Plan& plan, Step::Kind kind, const TileInput& tile, uint32_t k, Pool& pool,
+                         const FetchVectors& fetch) const {
   const JobSpec& spec = plan.spec();
   const Rows& queries = tile.queries;
   if (labels_->num_rows() == 0) return {Candidates::None(queries.size())};
   Require(std::cmp_equal(tile.floors.merits_size(), queries.size()), "a floor for each query");
 
   Search search{.queries = queries.vectors(),
-                .k = NeighboursSought(spec),
+                .k = k,
                 .floors = {tile.floors.merits().data(), queries.size()},
                 .distinct = groups_.has_value(),
                 .memo = tile.memo};

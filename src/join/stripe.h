@@ -68,6 +68,8 @@ class Stripe {
   std::span<const uint64_t> positions() const;
   SpareCopy::View Lend(size_t slot) const;
   void WeighCarriedColumns(const std::vector<Batch>& loaded, Pool& pool);
+  Scored ScoreBest(const Plan& plan, Step::Kind kind, const TileInput& tile, uint32_t k, Pool& pool,
+                   const FetchVectors& fetch) const;
   Hits Find(const Plan& plan, const Rows& queries, const Search& search, Pool& pool) const;
   Hits FindWhere(const JobSpec& spec, const Batch& queries, Search search, Pool& pool) const;
   Scored Doubt(const Plan& plan, const TileInput& tile, Search search, Pool& pool) const;

@@ -126,8 +126,8 @@ bool HasTightThreshold(const Plan& plan, const Lists& lists) {
 
 bool Sieves(const Plan& plan, const Lists& lists) {
   return MaySieve(plan) && !HasTightThreshold(plan, lists) &&
-         ivf::SievingPays(ExpectedMatches(plan.queries()), plan.spec().k(), ExpectedMatches(plan.base()),
-                          lists.spreads_size(), lists.rivals());
+         ivf::SievingPays(ExpectedMatches(plan.queries()), KOfMethod(plan.spec()),
+                          ExpectedMatches(plan.base()), lists.spreads_size(), lists.rivals());
 }
 
 bool Spills(const Plan& plan, uint32_t lists, double rivals) {

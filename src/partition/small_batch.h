@@ -19,7 +19,7 @@ inline bool IsSmallBatch(const Plan& plan) {
   constexpr uint64_t kFewestRowsPerNeighbour = 12;
   const uint64_t queries = ExpectedMatches(plan.queries());
   return IndexWithLists(plan) != nullptr && queries > 0 && queries <= kLargestSmallBatch &&
-         PaysInMethod("small batch", queries * NeighboursSought(plan.spec()) * kFewestRowsPerNeighbour <=
+         PaysInMethod("small batch", queries * NeighboursOfMethod(plan.spec()) * kFewestRowsPerNeighbour <=
                                          IndexWithLists(plan)->table().rows());
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/status.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -34,6 +35,18 @@ const Receipt* InheritedAnswers(const Plan& plan, uint32_t block) {
                                               [](const Receipt& receipt) { return receipt.task().index(); });
   return found != begun.end() && found->task().index() == block && !found->carries().empty() ? &*found
                                                                                              : nullptr;
+}
+
+void AddAnswers(Receipt& sum, const Receipt& more) {
+  sum.mutable_parts()->MergeFrom(more.parts());
+  sum.set_parts_checksum(sum.parts_checksum() + more.parts_checksum());
+  sum.mutable_keys()->MergeFrom(more.keys());
+  sum.set_queries(sum.queries() + more.queries());
+  sum.set_queries_cut_off(sum.queries_cut_off() + more.queries_cut_off());
+  sum.mutable_cleared_doubts()->MergeFrom(more.cleared_doubts());
+  sum.set_balance(sum.balance() + more.balance());
+  Add(*sum.mutable_counters(), more.counters());
+  if (more.has_refusal()) *sum.mutable_refusal() = more.refusal();
 }
 
 }  // namespace nearjoin

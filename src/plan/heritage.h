@@ -16,4 +16,7 @@ bool IsAnswered(const Plan& plan, uint64_t query_key);
 // Null unless the block goes on from saved answers. They stand in for its carry from the receipt's step.
 const Receipt* InheritedAnswers(const Plan& plan, uint32_t block);
 
+// Adds what a block has written and answered in one step, or for some of its queries.
+void AddAnswers(Receipt& sum, const Receipt& more);
+
 }  // namespace nearjoin

@@ -45,7 +45,7 @@ void ValidateVectorType(const TableSpec& table, JobSpec::Metric metric) {
 
 void ValidateJoin(const JobSpec& spec) {
   Refuse(spec.queries().url().empty(), "a join needs --queries");
-  Refuse(spec.k() < 1 || spec.k() > kMaxK, std::format("k must be from 1 to {}, not {}", kMaxK, spec.k()));
+  if (spec.k() != kEveryMatch) ValidateK(spec.k());
   Refuse(spec.out() == spec.queries().url(), "--out is the query table", "write the result somewhere else");
   Refuse(spec.out() == spec.exclude(), "--out is the table of --exclude", "write the result somewhere else");
   Refuse(spec.out() == spec.index(), "--out is the index", "write the result somewhere else");
@@ -70,6 +70,8 @@ void ValidateJoin(const JobSpec& spec) {
            std::format("no row can both match and differ on '{}'", key));
   }
   if (!spec.where().empty()) table::ClausesOf(*table::ParsePairFilter(spec.where()));
+  Refuse(spec.k() == kEveryMatch && !HasThreshold(spec), "-k all needs a threshold",
+         "give --min-score, --max-distance, or a bound on the score in --where");
 
   Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
   Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),
@@ -114,6 +116,11 @@ void ValidateSpec(const JobSpec& spec) {
     if (!where.empty()) table::ParseFilter(where);
   }
   if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
+}
+
+void ValidateK(uint64_t k) {
+  Refuse(k < 1 || k > kMaxK, std::format("-k must be from 1 to {}, not {}", kMaxK, k),
+         "under a threshold, -k all gives every match");
 }
 
 void ValidateJobId(const std::string& job_id) {
@@ -199,5 +206,10 @@ double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes)
 }
 
 uint32_t NeighboursSought(const JobSpec& spec) { return spec.k() + (HasThreshold(spec) ? 1 : 0); }
+
+uint32_t KOfMethod(const JobSpec& spec) { return spec.k() == kEveryMatch ? 20 : spec.k(); }
+uint32_t KOfSample(const JobSpec& spec) { return spec.k() == kEveryMatch ? 1000 : spec.k(); }
+uint32_t NeighboursOfMethod(const JobSpec& spec) { return KOfMethod(spec) + (HasThreshold(spec) ? 1 : 0); }
+uint32_t NeighboursOfSample(const JobSpec& spec) { return KOfSample(spec) + (HasThreshold(spec) ? 1 : 0); }
 
 }  // namespace nearjoin

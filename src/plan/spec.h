@@ -12,9 +12,12 @@
 namespace nearjoin {
 
 inline constexpr uint32_t kMaxK = 10'000;
+// The k of `-k all`. A query with more matches fails the job.
+inline constexpr uint32_t kEveryMatch = 1'000'000;
 
-// Both throw kUsage.
+// These throw kUsage.
 void ValidateSpec(const JobSpec& spec);
+void ValidateK(uint64_t k);  // As a number.
 void ValidateJobId(const std::string& job_id);
 
 // The columns that one table gives to --distinct-on, --where, --differ-on and --match-on, in that order. The
@@ -44,5 +47,13 @@ double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes)
 
 // How many neighbours a join looks for. Under a threshold, one more than k shows that a query was cut off.
 uint32_t NeighboursSought(const JobSpec& spec);
+
+// APPROX takes `-k all` for two other values: a k that sizes its lists and its rule, and the most matches of
+// a sampled query on which it measures the recall.
+uint32_t KOfMethod(const JobSpec& spec);
+uint32_t KOfSample(const JobSpec& spec);
+// Like NeighboursSought.
+uint32_t NeighboursOfMethod(const JobSpec& spec);
+uint32_t NeighboursOfSample(const JobSpec& spec);
 
 }  // namespace nearjoin

@@ -16,6 +16,7 @@
 #include "planner/block_sizing.h"
 #include "planner/streaming.h"
 #include "planner/table_placing.h"
+#include "planner/usual_matches.h"
 
 namespace nearjoin {
 namespace {
@@ -537,8 +538,11 @@ class Model {
 
 std::optional<Prediction> Best(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                                const Speeds& speeds, bool is_warm = false) {
-  return StreamedOrKept(shape, fleet, tuning, speeds, [&](const JobShape& held, const Tuning& as_tuned) {
+  const auto of_stripes = [&](const JobShape& held, const Tuning& as_tuned) {
     return Model(held, fleet, as_tuned, speeds, is_warm).Best();
+  };
+  return ForUsualMatches(shape, tuning, [&](const JobShape& usual, const Tuning& as_tuned) {
+    return StreamedOrKept(usual, fleet, as_tuned, speeds, of_stripes);
   });
 }
 

@@ -117,14 +117,7 @@ void Inheritance::HandTo(Plan& next) const {
     sum.mutable_task()->set_step(*step);
     sum.mutable_task()->set_index(block.back()->task().index());
     for (const Receipt* receipt : block) {
-      sum.mutable_parts()->MergeFrom(receipt->parts());
-      sum.set_parts_checksum(sum.parts_checksum() + receipt->parts_checksum());
-      sum.mutable_keys()->MergeFrom(receipt->keys());
-      sum.set_queries(sum.queries() + receipt->queries());
-      sum.set_queries_cut_off(sum.queries_cut_off() + receipt->queries_cut_off());
-      sum.mutable_cleared_doubts()->MergeFrom(receipt->cleared_doubts());
-      sum.set_balance(sum.balance() + receipt->balance());
-      Add(*sum.mutable_counters(), receipt->counters());
+      AddAnswers(sum, *receipt);
       for (const Carry& carry : receipt->carries()) AddCarry(carry, *sum.mutable_carries());
     }
     if (is_finished) sum.clear_carries();

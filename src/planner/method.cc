@@ -57,7 +57,7 @@ bool MayApproximate(const Plan& plan) {
 // How many lists to train when `queries` each search among `rows`. It is 0 if an exact join is as quick.
 uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
   const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
-  if (!is_tuned && !ivf::WorthApproximating(queries, rows, spec.k())) return 0;
+  if (!is_tuned && !ivf::WorthApproximating(queries, rows, KOfMethod(spec))) return 0;
   return ivf::ListsFor(spec.lists(), queries, rows);
 }
 
@@ -95,7 +95,8 @@ void GuessProbes(Plan& plan, const Glancer& glance, Pool& store_pool) {
   const double probes = ivf::LikelyProbes(rows.vectors(), may_lengthen ? fewer : plan.approx().lists(),
                                           MetricOf(spec), store_pool);
   if (may_lengthen &&
-      ivf::SievingPays(ExpectedMatches(plan.queries()), spec.k(), ExpectedMatches(base), fewer, probes) &&
+      ivf::SievingPays(ExpectedMatches(plan.queries()), KOfMethod(spec), ExpectedMatches(base), fewer,
+                       probes) &&
       ivf::SignsTellMuch(rows.vectors(), MetricOf(spec)))
     plan.mutable_approx()->set_lists(fewer);
   plan.mutable_approx()->set_likely_probes(probes);

@@ -189,6 +189,7 @@ JobShape ShapeOf(const Plan& plan) {
       .may_sieve = MaySieve(plan),
       .may_spill = MaySpill(plan),
       .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),
+      .has_threshold = HasThreshold(plan.spec()),
       .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty()};
   return WithCodes(shape, plan, plan.layout().holds_codes());
 }

@@ -5,6 +5,7 @@
 #include "base/choices.h"
 #include "kernel/shard.h"
 #include "planner/block_sizing.h"
+#include "planner/usual_matches.h"
 
 namespace nearjoin {
 namespace {
@@ -75,7 +76,7 @@ void SizeSearches(const MemoryBudget& budget, Layout& layout) {
 
 // All but the base is placed as in a join with the few chunks that a reader has at once.
 std::optional<Prediction> StreamBase(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
-                                     const Speeds& speeds, const BestOfStripes& best_of_stripes) {
+                                     const Speeds& speeds, const BestLayout& best_of_stripes) {
   if (shape.lists > 0) return std::nullopt;
   Tuning whole;
   whole.set_stripes(1);
@@ -105,7 +106,7 @@ std::optional<Prediction> StreamBase(const JobShape& shape, const Fleet& fleet, 
   return prediction;
 }
 
-std::optional<Prediction> StreamQueries(JobShape shape, Tuning tuning, const BestOfStripes& best_of_stripes) {
+std::optional<Prediction> StreamQueries(JobShape shape, Tuning tuning, const BestLayout& best_of_stripes) {
   shape.streams_queries = true;
   tuning.clear_passes();
   tuning.set_stripe_by(Tuning::CHUNKS);
@@ -124,7 +125,7 @@ bool AsksForStripes(const Tuning& tuning) {
 }  // namespace
 
 std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
-                                         const Speeds& speeds, const BestOfStripes& best_of_stripes) {
+                                         const Speeds& speeds, const BestLayout& best_of_stripes) {
   const auto streaming = [&](Streamed table) {
     return table == BASE_TABLE ? StreamBase(shape, fleet, tuning, speeds, best_of_stripes)
                                : StreamQueries(shape, tuning, best_of_stripes);
@@ -147,10 +148,16 @@ std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fle
   if (kept && !pays) return kept;
   auto streamed = streaming(ratio > 1 ? BASE_TABLE : QUERY_TABLE);
   if (streamed || kept) return streamed ? streamed : kept;
-  return streaming(ratio > 1 ? QUERY_TABLE : BASE_TABLE);
+  if (auto larger_kept = streaming(ratio > 1 ? QUERY_TABLE : BASE_TABLE); larger_kept || fleet.workers() > 1)
+    return larger_kept;
+  // The least that a lone worker's scratch can do with is the base, once.
+  Tuning on_scratch = tuning;
+  on_scratch.set_force_scratch(true);
+  return StreamQueries(shape, on_scratch, best_of_stripes);
 }
 
 JobShape HeldShape(JobShape shape, const Fleet& fleet, const Layout& layout) {
+  if (layout.usual_matches() > 0) shape.k = layout.usual_matches();
   shape.streams_queries = layout.streamed() == QUERY_TABLE;
   if (layout.streamed() != BASE_TABLE) return shape;
   return WithWindow(shape, layout.chunk_rows() * layout.reads_per_worker(), fleet);
@@ -160,10 +167,13 @@ Bounds BoundsOf(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
   const JobShape held = HeldShape(shape, fleet, layout);
   const MemoryBudget budget(held, fleet, tuning);
   Bounds bounds = BoundsOf(budget, layout);
+  BoundMatches(budget, layout, shape.neighbours(), bounds);
   if (layout.streamed() != BASE_TABLE) return bounds;
   // Long ids and columns, or many matches, may have what is spare. A merge copies them.
   const uint64_t peak = std::min(fleet.memory_bytes(), PeakBytes(budget, layout, layout.fewest_workers()));
-  bounds.set_answer_bytes(AnswerBytes(shape) + (fleet.memory_bytes() - peak) / kCopiesWhileMerging);
+  JobShape usual = shape;
+  usual.k = held.k;
+  bounds.set_answer_bytes(AnswerBytes(usual) + (fleet.memory_bytes() - peak) / kCopiesWhileMerging);
   return bounds;
 }
 

@@ -11,12 +11,12 @@
 
 namespace nearjoin {
 
-// The quickest layout whose stripes hold all of the shape's base, if any fits.
-using BestOfStripes = std::function<std::optional<Prediction>(const JobShape&, const Tuning&)>;
+// The quickest layout of some kind, if any fits.
+using BestLayout = std::function<std::optional<Prediction>(const JobShape&, const Tuning&)>;
 
-// Empty if the job fits in no way.
+// Empty if the job fits in no way. `best_of_stripes` holds all of a shape's base in stripes.
 std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
-                                         const Speeds& speeds, const BestOfStripes& best_of_stripes);
+                                         const Speeds& speeds, const BestLayout& best_of_stripes);
 
 // What the workers hold of the job at any one time.
 JobShape HeldShape(JobShape shape, const Fleet& fleet, const Layout& layout);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/spec.h"
+
 namespace nearjoin::tools {
 namespace {
 
@@ -71,8 +73,17 @@ std::optional<double> BruteForce::Score(size_t query, const BaseRows& base, size
 std::optional<Match> BruteForce::Offer(size_t query, Match match) {
   const std::lock_guard lock(best_[query].mutex);
   auto& matches = best_[query].matches;
+  if (job_.k() == kEveryMatch && job_.distinct_on().empty()) {
+    matches.push_back(std::move(match));
+    return std::nullopt;
+  }
   AddToBest(std::move(match), before_, job_.k(), matches);
   return matches.size() == job_.k() ? std::optional(*matches.rbegin()) : std::nullopt;
+}
+
+const std::vector<Match>& BruteForce::Neighbours(size_t query) {
+  std::ranges::sort(best_[query].matches, before_);
+  return best_[query].matches;
 }
 
 void BruteForce::Add(const BaseRows& base) {

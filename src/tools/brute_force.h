@@ -65,7 +65,7 @@ class BruteForce {
   // Empty if the job's options keep this row from the query.
   std::optional<double> Score(size_t query, const BaseRows& base, size_t row) const;
 
-  const std::vector<Match>& Neighbours(size_t query) const { return best_[query].matches; }
+  const std::vector<Match>& Neighbours(size_t query);
 
  private:
   struct Best {

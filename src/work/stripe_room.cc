@@ -6,7 +6,6 @@
 
 #include "base/choices.h"
 #include "base/count_up.h"
-#include "plan/spec.h"
 
 namespace nearjoin {
 namespace {
@@ -60,7 +59,7 @@ void StripeRoom::Open(const StripeLog& stripe, const Findings& findings) {
 }
 
 Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile,
-                          const std::function<Scored(const Stripe&, const TileInput&)>& search) {
+                          uint32_t k, const std::function<Scored(const Stripe&, const TileInput&)>& search) {
   NoteShortcut("pieces", stripe.pieces().size() > 1);
   const auto search_in = [&](const Piece& piece, const TileInput& input) {
     std::optional<Scored> scored = gate_.Together([&] {
@@ -70,7 +69,6 @@ Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, con
     return scored ? *std::move(scored)
                   : gate_.Alone([&] { return search(*Load(stripe, piece, findings), input); });
   };
-  const uint32_t k = NeighboursSought(plan_.spec());
   Scored all = search_in(stripe.pieces().front(), tile);
   for (const Piece& piece : stripe.pieces().subspan(1)) {
     Scored scored = search_in(piece, WithFloorsOf(all.candidates, k, tile));

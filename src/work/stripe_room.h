@@ -31,8 +31,8 @@ class StripeRoom {
 
   // A stop: codes the stripe if need be, and loads its values.
   void Open(const StripeLog& stripe, const Findings& findings);
-  // Merges what `search` finds in each piece. It loads those that have no codes.
-  Scored Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile,
+  // Merges the best k of what `search` finds in each piece. It loads those that have no codes.
+  Scored Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile, uint32_t k,
                 const std::function<Scored(const Stripe&, const TileInput&)>& search);
 
  private:

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "index/index_planner.h"
+#include "join/many_matches.h"
 #include "partition/assignment.h"
 #include "plan/folders.h"
 #include "plan/heritage.h"
@@ -177,9 +178,10 @@ Scored Work::Score(const StripeLog& stripe, const Findings& findings, Step::Kind
     from_store += counters.bytes_read();
     from_cache += counters.bytes_from_cache();
   };
-  Scored scored = stripes_.Search(stripe, findings, tile, [&](const Stripe& piece, const TileInput& input) {
-    return piece.Score(plan_, kind, input, threads, fetch);
-  });
+  Scored scored = stripes_.Search(stripe, findings, tile, NeighboursIn(plan_, kind),
+                                  [&](const Stripe& piece, const TileInput& input) {
+                                    return piece.Score(plan_, kind, input, threads, fetch);
+                                  });
   scored.fetched.set_bytes_read(from_store);
   scored.fetched.set_bytes_from_cache(from_cache);
   return scored;

@@ -199,8 +199,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
     rng = random.Random(seed)
     metric = rng.choice(["cosine", "dot", "l2"])
 
-    def join(name: str, base: str, k: int, *options: Option, metric: str = metric) -> Recipe:
-        words = ["-k", str(k), "--metric", metric, *(word for words, _ in options for word in words)]
+    def join(name: str, base: str, k: int | None, *options: Option, metric: str = metric) -> Recipe:
+        words = ["-k", str(k or "all"), "--metric", metric, *(word for words, _ in options for word in words)]
         oracle = {name: value for _, arguments in options for name, value in arguments.items()}
         queries = QUERIES_OF.get(base, "queries.parquet")
         return Recipe(name, "join", inputs, base, words, queries, {"k": k, "metric": metric} | oracle)
@@ -244,6 +244,7 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         join("approx-distinct", "base", 5, probing, (["--lists", "30"], {}), distinct, *[where][seed % 2 :]),
         join("int8", "packed.parquet", k, packed("int8", 4)),
         join("bits", "packed.parquet", k, packed("bits", 37), metric="hamming"),
+        join("every-match", "base", None, *_choices_of_result(metric)[: 1 + seed % 4]),
         index("index", 0),
         index("index-refresh", 1),
         join("approx-indexed", "delta", 5, version(1), probing),

@@ -29,6 +29,7 @@ def test_no_group_is_split_in_silence(caplog, threshold):
     with pytest.raises(nearjoin.UsageError, match="and k was not given"):
         nearjoin.join(copies, copies, metric="l2", **threshold)
     nearjoin.join(copies, copies, k=22, metric="l2", **threshold).groups()
+    assert nearjoin.join(copies, copies, k="all", metric="l2", **threshold).to_arrow().num_rows == 22 * 22
     assert "cut off" not in caplog.text
     nearjoin.join(copies, copies, k=20, metric="l2", **threshold).groups()
     assert "22 queries were cut off" in caplog.text

@@ -2,6 +2,8 @@
 
 #include <format>
 
+#include "plan/spec.h"
+
 namespace nearjoin::search {
 namespace {
 
@@ -157,6 +159,11 @@ struct Draft : Join {
   void KeepUnmatched() { spec.set_keep_unmatched(true); }
   void SmallK() { spec.set_k(dice.Pick({1, 1, 2, 5, 10, 20})); }
   void LargeK() { spec.set_k(dice.Pick({64, 210})); }
+  void EveryMatch() {
+    options.erase("large k");
+    options.emplace("-k all");
+    spec.set_k(kEveryMatch);
+  }
 
   void OnQuarter() {
     options.emplace("--recall");
@@ -220,6 +227,7 @@ std::vector<Join> DrawJoins(Dice& dice, const Inputs& inputs, const Rankings& ra
       (draft.*add)();
     }
     if (!draft.spec.where().empty() && draft.dice.Chance(0.4)) draft.WhereOnLists();
+    if (draft.drops_worse_scores && draft.dice.Chance(0.3)) draft.EveryMatch();
     return draft;
   };
   while (joins.size() < count) {

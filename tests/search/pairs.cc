@@ -24,6 +24,7 @@ constexpr std::string_view kOptions[] = {"COSINE",
                                          "--where on better scores",
                                          "--where on worse scores",
                                          "threshold",
+                                         "-k all",
                                          "--match-on",
                                          "--differ-on",
                                          "--distinct-on",
@@ -46,8 +47,9 @@ struct Shortcut {
 };
 
 std::vector<Shortcut> Shortcuts() {
-  const std::vector<std::string_view> without_quarter = {
-      "--where", "threshold", "--match-on", "--differ-on", "--distinct-on", "--exclude ", "--nprobe"};
+  const std::vector<std::string_view> without_quarter = {"--where",    "threshold",   "-k all",
+                                                         "--match-on", "--differ-on", "--distinct-on",
+                                                         "--exclude ", "--nprobe"};
   return {{"pruning"},
           {"wide codes"},
           {"clustered cells"},
@@ -62,6 +64,8 @@ std::vector<Shortcut> Shortcuts() {
           {"stripes of chunks"},
           {"stripes of lists"},
           {"kept stripes"},
+          {"more matches"},
+          {"crowded block"},
           {"streamed queries"},
           {"streamed base", kExact},
           {"a second deal", kBoth, {"--match-on"}},

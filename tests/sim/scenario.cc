@@ -344,6 +344,8 @@ class Scenario {
       layout.set_max_stripes_per_worker(std::max<uint32_t>(
           layout.stripes_per_worker() + 1, DivideUp(layout.stripes(), workers - workers / 4)));
       layout.set_fewest_workers(workers - workers / 4);
+      // Crowded queries are then taken in smaller sets.
+      if (layout.usual_matches() > 0 && layout.passes() == 1) plan.mutable_bounds()->set_span_candidates(16);
       for (Step& step : *plan.mutable_steps()) {
         if (step.products_per_worker() > 0)
           step.set_products_per_worker(DivideUp(step.tasks(), layout.fewest_workers()));

@@ -102,7 +102,8 @@ void DrawApproximation(Dice& dice, JobSpec& spec) {
 // A quarter serves only plain joins, and is distrusted unless there are enough queries.
 void DrawQuarter(Dice dice, const Style& style, Job& job) {
   JobSpec& spec = job.spec;
-  if (!spec.index().empty() || !spec.exclude().empty() || !dice.Chance(0.4)) return;
+  if (!spec.index().empty() || !spec.exclude().empty() || spec.k() == kEveryMatch || !dice.Chance(0.4))
+    return;
   for (const char* option :
        {"nprobe", "min_score", "max_distance", "match_on", "differ_on", "where", "distinct_on"})
     JobSpec::GetReflection()->ClearField(&spec, JobSpec::descriptor()->FindFieldByName(option));
@@ -163,8 +164,9 @@ void ChangeOneThing(Dice& dice, JobSpec& spec, bool keeps_columns) {
   TableSpec& base = *spec.mutable_base();
   switch (dice.Int(0, keeps_columns ? 8 : 9)) {
     case 0:
-      return spec.set_k(spec.k() + 1);
+      return spec.set_k(spec.k() == kEveryMatch ? 3 : spec.k() + 1);
     case 1:
+      spec.set_k(std::min(spec.k(), 100U));
       spec.clear_min_score();
       spec.clear_max_distance();
       return spec.set_metric(dice.Pick({JobSpec::COSINE, JobSpec::DOT, JobSpec::L2}));
@@ -200,8 +202,10 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   if (dice.Chance(approx_share)) DrawApproximation(dice, spec);
   if (dice.Chance(spec.approx() ? 0.5 : 0.08)) spec.set_index("/in/" + id + "/index");
   DrawTuning(dice, *spec.mutable_tuning());
-  if (auto aside = dice.Aside(); aside && aside->Chance(0.2))
-    spec.mutable_tuning()->set_stream(aside->Pick({BASE_TABLE, QUERY_TABLE}));
+  if (auto aside = dice.Aside()) {
+    if (aside->Chance(0.2)) spec.mutable_tuning()->set_stream(aside->Pick({BASE_TABLE, QUERY_TABLE}));
+    if ((spec.has_min_score() || spec.has_max_distance()) && aside->Chance(0.4)) spec.set_k(kEveryMatch);
+  }
 
   // A small batch has its stripes hold an index's codes.
   auto aside = spec.index().empty() ? std::nullopt : dice.Aside();

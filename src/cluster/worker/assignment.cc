@@ -2,11 +2,20 @@
 
 #include <utility>
 
+#include "base/choices.h"
 #include "job/opening.h"
+#include "plan/heritage.h"
 #include "plan/steps.h"
 #include "work/steps/scan.h"
 
 namespace nearjoin {
+namespace {
+
+constexpr int64_t kSetsOfCrowded = 4;
+
+Detached Forward(Future<Yield> yield, Future<std::optional<Yield>>::Promise done) { done(co_await yield); }
+
+}  // namespace
 
 Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id) {
   const Task task = id.ToProto();
@@ -32,10 +41,10 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
     const TaskId reading{*FindStep(context.plan(), Step::READ_QUERIES), id.index};
     Yield read = co_await Perform(context, relay, reading, {});
     inputs.insert(inputs.begin(), std::move(read.rows));
-    yield = co_await owner_.emplace(context, relay, id).Run(std::move(inputs));
+    yield = co_await Own(context, relay, id, std::move(inputs));
     StandIn(context, shelf, reading, std::move(read));
   } else if (!inputs.empty()) {
-    yield = co_await owner_.emplace(context, relay, id).Run(std::move(inputs));
+    yield = co_await Own(context, relay, id, std::move(inputs));
   }
 
   if (yield.make_product) shelf.Put(id, std::move(yield.make_product));
@@ -68,6 +77,44 @@ Future<Yield> Assignment::Perform(JobContext& context, const FindingsRelay& rela
         ? context.store_gate.Write(scope_, step.task_seconds(), run, done, context.OnError(id))
         : scope_.Persist(step.task_seconds(), run, done, context.OnError(id));
   });
+}
+
+bool Assignment::Split() {
+  if (on_crowded_) scope_.After(0, on_crowded_);
+  return on_crowded_ != nullptr;
+}
+
+// Each set of queries has an owner of its own, which writes nothing if they turn out to be crowded.
+Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId id,
+                              std::vector<Batch> inputs) {
+  const Layout& layout = context.layout();
+  const Batch queries = inputs.front();
+  if (layout.usual_matches() == 0 || layout.passes() > 1 || !StepAt(context.plan(), id.step).writes_result())
+    co_return co_await owner_.emplace(context, relay, id).Run(std::move(inputs));
+  Yield all;
+  for (int64_t first = 0, count = queries->num_rows();;) {
+    inputs.front() = queries->Slice(first, count);
+    count = inputs.front()->num_rows();
+    const auto some = co_await scope_.Expect<std::optional<Yield>>([&](const auto& done) {
+      on_crowded_ = [done] { done(std::nullopt); };
+      Forward(owner_.emplace(context, relay, id).Run(inputs), done);
+    });
+    on_crowded_ = nullptr;
+    NoteShortcut("crowded block", !some);
+    if (!some) {
+      count = DivideUp(count, kSetsOfCrowded);
+      continue;
+    }
+    // Each has the keys of the whole block.
+    AddAnswers(all.receipt, some->receipt);
+    *all.receipt.mutable_keys() = some->receipt.keys();
+    first += count;
+    if (first == queries->num_rows() || all.receipt.has_refusal()) co_return all;
+    uint64_t rows = 0;
+    for (const Part& part : some->receipt.parts()) rows += part.rows();
+    if (kSetsOfCrowded * rows < context.plan().bounds().span_candidates()) count *= 2;
+    co_await scope_.Sleep(0);  // The owner that has just ended is still on the stack.
+  }
 }
 
 Future<> Assignment::TakeQueries(JobContext& context) {

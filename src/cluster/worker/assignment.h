@@ -19,18 +19,23 @@ class Assignment {
   Owner* owner() { return owner_ ? &*owner_ : nullptr; }
   // Empty until it is. A block that has stood in for the reading of its queries reports that first.
   const std::vector<FinishedTask>& finished() const { return finished_; }
+  // Its owner's queries are crowded, so they are taken again in smaller sets. False if the step does not
+  // allow that.
+  bool Split();
 
  private:
   Detached Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
   Future<std::vector<Batch>> Collect(JobContext& context, std::vector<Need> needs);
   Future<Yield> Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
                         std::vector<Batch> inputs);
+  Future<Yield> Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs);
   // Before the worker meets its first chunk of a streamed base.
   Future<> TakeQueries(JobContext& context);
   void StandIn(const JobContext& context, Shelf& shelf, TaskId reading, Yield read);
 
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;
+  std::function<void()> on_crowded_;
   std::vector<FinishedTask> finished_;
   Scope scope_;
 };

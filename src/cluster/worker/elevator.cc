@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/choices.h"
-#include "plan/spec.h"
+#include "join/many_matches.h"
 
 namespace nearjoin {
 namespace {
@@ -50,7 +50,7 @@ Elevator::Choice Elevator::Weigh(const Line& line, std::shared_ptr<const StripeL
   const Ticket& first = *line.tickets.begin();
   const bool is_here = !context_.layout().has_elevator() || (stop_ && stop_->stripe.lock() == stripe);
   const bool is_coded = stripe->is_coded();
-  const uint64_t neighbours = line.queries * NeighboursSought(context_.plan().spec());
+  const uint64_t neighbours = line.queries * PlannedNeighbours(context_.plan());
   const bool is_worth_a_stop = !is_here && Pays("loads", neighbours * kRowsPerNeighbour >= stripe->rows());
   const bool needs_stop = is_worth_a_stop || (!is_here && !is_coded);
   const auto rank = [&] {

@@ -374,6 +374,8 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Search& search) {
     const Scored scored = work->Score(*search.stripe, findings, kind, *input);
     Outcome outcome{.fetched = scored.fetched};
     const size_t all = input->queries.size();
+    // The search may have stopped early, which an owner can tell only from a whole one. So each goes alone.
+    if (search.tickets.size() > 1 && AreCrowded(work->plan(), all, scored.candidates)) return std::nullopt;
     for (size_t first = 0; const Ticket& ticket : search.tickets) {
       const size_t end = search.tickets.size() == 1 ? all : first + ticket.queries;
       TileResult& result = outcome.results.emplace_back();

@@ -11,6 +11,7 @@
 #include "cluster/worker/store_gate.h"
 #include "cluster/worker/troubles.h"
 #include "cluster/worker/turnstile.h"
+#include "join/many_matches.h"
 #include "work/step_kind.h"
 #include "work/work.h"
 
@@ -27,6 +28,7 @@ struct JobContext {
 
   Runtime& runtime;
   std::function<void()> report_now;  // Something changed that the leader waits for.
+  std::function<bool(TaskId)> split_block = [](TaskId /*task*/) { return false; };  // See Assignment::Split.
   Troubles troubles;
   Peers peers;
   Calls calls;
@@ -35,7 +37,7 @@ struct JobContext {
   // For the parcels that go ahead, each of which has one piece on its way: to all holders, and to each.
   Turnstile parcels_ahead{runtime, 8};
   std::map<Address, Turnstile> parcels_ahead_to;
-  Turnstile taking_queries{runtime, 1};      // Those that a streamed base meets.
+  Turnstile taking_queries{runtime, 1};  // Those that a streamed base meets.
   bool store_is_busy = false;
   bool loses_blocks = false;
 
@@ -58,7 +60,9 @@ struct JobContext {
   }
 
   Scope::OnError OnError(std::optional<TaskId> task = {}) {
-    return [this, task](const Error& error) { troubles.Note(error, task); };
+    return [this, task](const Error& error) {
+      if (!(task && IsCrowdedError(error) && split_block(*task))) troubles.Note(error, task);
+    };
   }
 };
 

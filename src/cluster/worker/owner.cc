@@ -7,6 +7,7 @@
 
 #include "base/choices.h"
 #include "cluster/worker/spread_order.h"
+#include "join/many_matches.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -243,7 +244,8 @@ bool Owner::ShouldMerge() const {
   // A tile that is yet to be sent gets higher floors, and so has far fewer rows to score and return.
   const double worthwhile =
       !round_.visits.empty() || delivery_.HasUnsent() ? kWorthwhileRows : kMostUnmergedRows;
-  const auto full = static_cast<double>(span_->size() * context_.plan().spec().k());
+  const auto full = static_cast<double>(
+      span_->size() * std::min(context_.plan().spec().k(), PlannedNeighbours(context_.plan())));
   return !unmerged_.empty() && (floors_are_stale || static_cast<double>(unmerged_rows_) >= worthwhile * full);
 }
 

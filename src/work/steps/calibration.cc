@@ -3,6 +3,7 @@
 // A rule from a quarter is checked on the whole base, which only the commit waits for. If either task finds
 // fault, its receipt has an amendment, and never counts. The job then begins again with a revision.
 #include "base/choices.h"
+#include "join/many_matches.h"
 #include "join/query_sample.h"
 #include "partition/quarter.h"
 #include "work/steps/blocks.h"
@@ -17,8 +18,9 @@ void AddAnswersOnStripes(Plan& plan) {
   if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
   const Layout& layout = plan.layout();
   const uint64_t queries = MostSampledQueries(plan);
-  const uint64_t rows = std::min<uint64_t>(
-      layout.span_rows(), std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
+  const uint64_t rows =
+      std::min<uint64_t>(SpanRowsIn(plan, Step::ANSWER_SAMPLE),
+                         std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   AddSweep(plan, Step::ANSWER_SAMPLE, blocks,

@@ -144,7 +144,12 @@ std::vector<Need> NextReaders(const TaskInPlan& task, const std::vector<Batch>& 
   Selection selection = SelectRange(Selection::ANSWERS, task.index, task.index);
   selection.set_floors(Seal(FloorsOf(answers.best, NeighboursSought(plan.spec()), lowest).SerializeAsString(),
                             Hash(plan.run_id(), task.index)));
-  return {{*FindStep(plan, Step::READ_BASE), std::move(tasks), std::move(selection)}};
+  if (plan.layout().usual_matches() > 0) {
+    uint64_t room = plan.bounds().answer_bytes() / plan.layout().blocks_per_worker();
+    for (const Batch& replies : std::span(inputs).subspan(1)) room -= std::min(room, BytesToCopy(replies));
+    selection.set_most_bytes(room);
+  }
+  return {{*FindStep(plan, Step::READ_BASE), std::move(tasks), std::move(selection), "a block's matches"}};
 }
 
 Yield WriteAnswers(const TaskRun& task) {
