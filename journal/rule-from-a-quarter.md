@@ -30,11 +30,14 @@ held-out ones everywhere. The rule is a finding before the tally. Only the commi
 |---|---|---|---|
 | `phrases`, 2M | 0.958, 0.823 | 0.958, 0.816 | 151, 165 |
 | `patches`, 2M | 0.958, 0.772 | 0.961, 0.781 | 19, 27 |
+| Text-like, 2.5M | 0.961, 0.851 | 0.971, 0.871 | 136, 150 |
+| Generated, 2.5M | 0.966, 0.865 | 0.977, 0.886 | 59, 75 |
 | 800k phrases, sorted into 64 clusters | 0.956, 0.824 | 0.967, 0.853 | 105, 141 |
 | 38,000 groups of 21 near copies, scattered | 0.988, 0.886 | 0.996, 0.958 | 3.5, 17.5 |
 | The same, each group in one place | 0.995, 0.948 | 1.000, 1.000 | 6, 150 |
 
-No recall fell. Near copies are the weak point, as expected: where the quarter has fewer than k / 4 of a query's copies, it learns from far rows.
+No mean fell, and no worst tenth by over 0.007. Ordinary data took 1.1 to 1.4 times the probes. Some of that buys recall: five rows a query tell less than twenty, so the
+margin for chance is wider. It should shrink with the full job's sample, which is eight times as large, but that is not measured. Near copies are the weak point, as expected: where the quarter has fewer than k / 4 of a query's copies, it learns from far rows.
 So there are three guards, and none can cost recall:
 
 - The planner glances at eight stretches. If most rows have their nearest one in their own stretch, it uses the whole base.

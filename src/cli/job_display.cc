@@ -82,6 +82,7 @@ void Summarize(const JobStatus& status, Console& console) {
     console.Say("Joined {} queries with {} base rows in {} ({}).", FormatCount(report.queries()),
                 FormatCount(report.base_rows()), FormatSeconds(report.seconds()), report.method());
   }
+  if (report.has_method_reason()) console.Say("It ran exactly, since {}.", report.method_reason());
   NameColumns(report, console);
   if (const Recall& recall = report.recall(); recall.sample_queries() > 0) {
     console.Say("Recall is {:.3f} on {} held-out queries, and {:.3f} for their worst tenth.", recall.mean(),
@@ -118,6 +119,11 @@ ProgressLine::~ProgressLine() {
 }
 
 void ProgressLine::Show(const JobStatus& status) {
+  if (Clock::now() < silent_until_) return;
+  if (status.report().has_method_reason() && !std::exchange(has_told_method_, true)) {
+    std::cerr << std::format("{}The join runs exactly, since {}.\n", drawn_ ? kEraseLine : "",
+                             Printable(status.report().method_reason()));
+  }
   if (Clock::now() < next_) return;
   drawn_ = on_terminal_;
   std::cerr << (on_terminal_ ? std::format("{}{}{}{}", kEraseLine, kStopWrapping,

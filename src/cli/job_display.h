@@ -25,7 +25,9 @@ class ProgressLine {
   const bool on_terminal_;
   std::chrono::seconds interval_{2};
   std::chrono::steady_clock::time_point next_;
+  const std::chrono::steady_clock::time_point silent_until_ = next_;
   bool drawn_ = false;
+  bool has_told_method_ = false;
 };
 
 // A few words, such as "scoring: 42%, 1.2M queries/s, 3 min 20 s left".

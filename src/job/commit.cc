@@ -75,6 +75,7 @@ JobStatus StatusOf(const Plan& plan) {
   const bool approximates = plan.has_opening() ? plan.spec().approx() : plan.has_approx();
   report.set_method(plan.has_index() ? "index" : approximates ? "approx" : "exact");
   if (plan.spec().approx() && !approximates) *report.mutable_recall() = FullRecall();
+  if (!plan.method_reason().empty()) report.set_method_reason(plan.method_reason());
   report.set_queries(ExpectedMatches(plan.queries()));
   report.set_base_rows(ExpectedMatches(plan.base()));
   NameColumns(plan, report);
@@ -86,6 +87,12 @@ JobStatus StatusOf(const Plan& plan) {
   report.set_passes(plan.layout().passes());
   report.set_block_rows(plan.layout().block_rows());
   return status;
+}
+
+void NoteMethod(const Receipt& receipt, Report& report) {
+  if (!receipt.has_probing() || receipt.probing().has_rule()) return;
+  report.set_method("exact");
+  report.set_method_reason(receipt.probing().method_reason());
 }
 
 Outcome Failed(JobStatus status, const Failure& failure) {
@@ -121,10 +128,8 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     index_balance += receipt.index_balance();
     if (report.has_queries_cut_off())
       report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
-    if (receipt.has_recall()) {
-      *report.mutable_recall() = FinalRecall(receipt, receipts);
-      if (receipt.recall().lists() == 0) report.set_method("exact");
-    }
+    if (receipt.has_recall()) *report.mutable_recall() = FinalRecall(receipt, receipts);
+    NoteMethod(receipt, report);
     report.set_skipped_rows(report.skipped_rows() + receipt.skipped_rows());
     for (const InvalidRow& row : receipt.skipped()) {
       if (report.skipped_size() < kSkippedRowsShown) *report.add_skipped() = row;

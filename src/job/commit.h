@@ -18,6 +18,8 @@ std::optional<Error> FaultOf(const std::function<void()>& call, bool gives_up = 
 
 // The part of a job's status that follows from its plan.
 JobStatus StatusOf(const Plan& plan);
+// The task may have found that the join runs exactly after all.
+void NoteMethod(const Receipt& receipt, Report& report);
 
 Outcome Failed(JobStatus status, const Failure& failure);
 Outcome Cancelled(JobStatus status);

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "base/arithmetic.h"
+#include "job/commit.h"
 #include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/opening.h"
@@ -141,7 +142,16 @@ Plan Amend(Store& store, const Plan& plan, const Amendment& amendment) {
   BeginRevision(next);
   next.mutable_approx()->mutable_amendment()->MergeFrom(amendment);
   next.clear_steps();
-  LayOut(next);
+  Plan exact = next;
+  if (next.approx().has_index()) *exact.mutable_exact_index() = next.approx().index();
+  exact.clear_approx();
+  exact.set_method_reason(amendment.cause());
+  // If that does not fit, the join runs exactly on stripes that were made for probing.
+  if (amendment.runs_exactly() && !FaultOf([&] { LayOut(exact); })) {
+    next = std::move(exact);
+  } else {
+    LayOut(next);
+  }
   return Ledger(store, plan.state_url()).StoreRevision(std::move(next));
 }
 

@@ -34,6 +34,10 @@ constexpr double kLargestShare = 0.6;
 constexpr double kWastefulFactor = 1.5;
 // Beginning again costs as much as so many pairs for each row of the base.
 constexpr double kPairsToBeginAgain = 20'000;
+// A sample costs its share of an exact join, and may be in vain.
+constexpr uint64_t kFewestQueriesPerSampled = 6;
+constexpr size_t kMatchesToTellTheirShare = 6;
+constexpr uint64_t kTentativeGrowth = 8;
 // One task holds them all, several times over.
 constexpr uint64_t kMostSampledMatches = 160 << 10;
 
@@ -49,6 +53,11 @@ enum AnswerColumn {
 
 // The seed is hashed, so that the sample has nothing to do with the keys of lists.
 uint64_t SampleKey(const Plan& plan, uint64_t position) { return Hash(position, Hash(plan.spec().seed())); }
+
+uint64_t LastKeyOf(const Plan& plan, uint64_t sampled) {
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  return sampled >= queries ? UINT64_MAX : UINT64_MAX / queries * sampled;
+}
 
 std::span<const double> MeritsOf(const Candidates& best, size_t query) {
   if (best.size() == 0) return {};
@@ -163,8 +172,9 @@ Probing Judged(const JobSpec& spec, const Lists& lists, ProbeRule rule, const iv
 
 }  // namespace
 
-uint64_t ExpectedSampleSize(const Plan& plan) {
+uint64_t UsualSampleSize(const Plan& plan) {
   const uint64_t queries = ExpectedMatches(plan.queries());
+  if (!PaysInMethod("full sample", true)) return std::min<uint64_t>(queries, ivf::kFewestInGroup);
   uint64_t wanted = ivf::SampledQueries(queries, KOfMethod(plan.spec()));
   if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
   // A quarter is held out, and the sample's size is a matter of chance.
@@ -172,14 +182,27 @@ uint64_t ExpectedSampleSize(const Plan& plan) {
   return std::max(wanted, std::min(queries, to_vouch));
 }
 
-uint64_t MostSampledQueries(const Plan& plan) {
-  return ExpectedSampleSize(plan) * MostMatches(plan.queries()) /
-         std::max<uint64_t>(ExpectedMatches(plan.queries()), 1);
+uint64_t ExpectedSampleSize(const Plan& plan) {
+  return std::max(UsualSampleSize(plan), plan.approx().amendment().sampled_queries());
 }
 
-uint64_t LastSampleKey(const Plan& plan) {
+uint64_t MostSampledQueries(const Plan& plan, uint64_t expected) {
+  return expected * MostMatches(plan.queries()) / std::max<uint64_t>(ExpectedMatches(plan.queries()), 1);
+}
+
+uint64_t LastSampleKey(const Plan& plan) { return LastKeyOf(plan, ExpectedSampleSize(plan)); }
+
+uint64_t EnlargedSample(const Plan& plan, const Batch& answers) {
+  const size_t matched = TruthOf(/*held_out=*/false, plan, answers).CountMatched();
+  const size_t fewest = ivf::FewestToVouch(plan.spec().recall());
+  const uint64_t size = ExpectedSampleSize(plan);
+  const uint64_t needed = size * fewest * 3 / 2 / (matched + 1);
   const uint64_t queries = ExpectedMatches(plan.queries());
-  return ExpectedSampleSize(plan) >= queries ? UINT64_MAX : UINT64_MAX / queries * ExpectedSampleSize(plan);
+  if (matched >= fewest || size >= queries ||
+      !PaysInMethod("larger sample", needed <= queries / kFewestQueriesPerSampled))
+    return 0;
+  NoteShortcut("larger sample");
+  return std::min({needed, queries, matched < kMatchesToTellTheirShare ? kTentativeGrowth * size : needed});
 }
 
 Batch SampleOf(const Plan& plan, const Rows& queries) {
@@ -201,7 +224,7 @@ uint64_t QueriesPerHeldOut(uint64_t sampled) {
 }
 
 bool IsHeldOut(const Plan& plan, uint64_t key) {
-  return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(ExpectedSampleSize(plan)) == 0;
+  return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(UsualSampleSize(plan)) == 0;
 }
 
 std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys) {
@@ -234,7 +257,7 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
   const JobSpec& spec = plan.spec();
   const Candidates& best = block.best;
   const std::vector<double> thresholds = ThresholdsOf(plan, block.queries);
-  const size_t most_kept = DivideUp(kMostSampledMatches, ExpectedSampleSize(plan));
+  const size_t most_kept = DivideUp(kMostSampledMatches, UsualSampleSize(plan));
   const auto keys = KeysOf(*block.queries.batch);
   Ragged<uint32_t> matches;
   std::vector<double> floors;
@@ -251,20 +274,25 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
       matches.values.push_back(best.offsets[query] + (2 * i + 1) * count / (2 * kept));
     matches.offsets.push_back(matches.values.size());
   }
-  return WithKeys(
+  const Batch answers = WithKeys(
       ToBatch({block.queries.batch->column(Rows::kVector),
                ByQuery(matches, best.Column<uint32_t>(Candidates::kList)), ToArray(std::move(floors)),
                ByQuery(matches, best.Column<uint32_t>(Candidates::kTwinList)),
                ByQuery(matches, best.Column<double>(Candidates::kEstimate)),
                ByQuery(matches, best.Column<double>(Candidates::kDeviation)), ToArray(std::move(hashes))}),
       {keys.begin(), keys.end()});
+  std::vector<uint32_t> kept = CountUpTo(keys.size());
+  std::erase_if(kept, [&, last_usual = LastKeyOf(plan, UsualSampleSize(plan))](uint32_t query) {
+    return keys[query] > last_usual && matches[query].empty();
+  });
+  return Pick(answers, std::move(kept));
 }
 
 Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
   const ivf::Truth seen = TruthOf(/*held_out=*/false, plan, answers);
   const std::optional<ProbeRule> rule = RuleFor(plan, findings, seen, pool);
   if (!rule)
-    return NoRule(std::format("only {} sampled queries have a match, too few to vouch for a recall",
+    return NoRule(std::format("matches are too rare to vouch for a recall: {} sampled queries have one",
                               seen.CountMatched()));
   const ivf::Truth measuring = UsesQuarter(plan) ? seen : TruthOf(/*held_out=*/true, plan, answers);
   const ivf::Quality quality = QualityOf(plan, findings, measuring, *rule, pool);

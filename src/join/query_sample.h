@@ -26,11 +26,16 @@ void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
 uint64_t LastSampleKey(const Plan& plan);
+uint64_t UsualSampleSize(const Plan& plan);
+// An amendment may have made it larger.
 uint64_t ExpectedSampleSize(const Plan& plan);
-// The size of the sample if as many queries pass their filter as can.
-uint64_t MostSampledQueries(const Plan& plan);
+// The size of such a sample if as many queries pass their filter as can.
+uint64_t MostSampledQueries(const Plan& plan, uint64_t expected);
+// If too few of these answers have a match, the size to try next. 0 if they are enough, or far too few.
+uint64_t EnlargedSample(const Plan& plan, const Batch& answers);
 
-// A row for each query of a block of the sample, once it has met every stripe.
+// A row for each query of a block of the sample, once it has met every stripe. Beyond the usual sample,
+// only for those with a match.
 Batch AnswersOf(const Plan& plan, const Block& block);
 
 // Finds the rule from the calibrating queries' answers. The held-out ones measure its recall, or under a

@@ -184,8 +184,9 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   }
   sieves_ = plan.has_approx() && Sieves(plan, findings.lists());
   if (sieves_) input.centroids = CentroidsOf(findings.lists().tree());
-  // No sample can then vouch for a recall, so every query will meet every row.
-  if (plan.has_approx() && !sieves_ && plan.spec().nprobe() == 0 && kernel::AreHitsRare(input))
+  // Under such a threshold, a prefix rules out nearly every row even of the nearest lists.
+  if (plan.has_approx() && !sieves_ && plan.spec().nprobe() == 0 &&
+      (HasTightThreshold(plan, findings.lists()) || kernel::AreHitsRare(input)))
     input.expected_share = 1;
   if (findings.spiller) input.twins = twins_ = OfEachKey(loaded, TwinOfKey, pool);
   if (columns_.match_keys.count > 0) {

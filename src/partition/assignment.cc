@@ -31,6 +31,10 @@ Batch SparesOf(const Batch& originals) {
 }
 
 bool SpillsWith(const Plan& plan, uint32_t lists, double rivals) {
+  // The planner must know that such a threshold is tight, or it would keep room for every row twice.
+  constexpr double kCosineOfNearCopies = 0.9;
+  if (plan.spec().metric() == JobSpec::COSINE && ThresholdOf(plan.spec()) >= kCosineOfNearCopies)
+    return false;
   return MaySieve(plan) && !plan.approx().has_index() && lists > 1 && lists <= ivf::kMostSpilledLists &&
          ivf::SpillingPays(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()), lists, rivals,
                            plan.spec().recall());

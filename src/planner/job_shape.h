@@ -45,6 +45,7 @@ struct JobShape {
   uint32_t lists = 0;
   double probes = 0;
   uint64_t sampled_queries = 0;
+  uint64_t enlarged_sample = 0;  // If matches are rare. No task holds all of it.
   bool has_index = false;
   bool reads_runs = false;  // Holders read their stripes from an index, so no reader keeps any of the base.
   bool may_sieve = false;

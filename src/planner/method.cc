@@ -37,6 +37,7 @@ constexpr uint64_t kGlancedStretches = 8;
 constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
 constexpr uint64_t kMostIndexRowsPerRowToRead = 4;
+constexpr uint64_t kFewestStreamedRowsPerQuery = 200;
 constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
 // More queries repay the preparing of a shard that prunes.
 constexpr uint64_t kMostExactQueriesForCodes = 2048;
@@ -49,10 +50,22 @@ constexpr uint32_t kLeastKForQuarter = 8;
 constexpr uint32_t kLargestKForQuarter = 128;
 constexpr uint64_t kMostSharedSampleBytes = 64 * kMiB;
 
-bool MayApproximate(const Plan& plan) {
-  return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
-         ExpectedMatches(plan.base()) > 0 && plan.base().dims() > 0 && plan.queries().dims() > 0;
+// Why the options and the tables' sizes rule out any lists. Empty if they do not.
+std::string ReasonAgainstLists(const Plan& plan) {
+  const JobSpec& spec = plan.spec();
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  const uint64_t rows = ExpectedMatches(plan.base());
+  if (!plan.method_reason().empty()) return plan.method_reason();
+  if (spec.recall() >= 1) return "the recall is 1";
+  if (queries == 0 || rows == 0 || plan.base().dims() == 0 || plan.queries().dims() == 0)
+    return "a table has no rows";
+  if (spec.index().empty() && spec.nprobe() == 0 && spec.lists() == 0 && queries <= kLargestSmallBatch &&
+      rows >= kFewestStreamedRowsPerQuery * queries)
+    return "so few queries meet the base in one read, which is quicker than sorting it into lists";
+  return "";
 }
+
+bool MayApproximate(const Plan& plan) { return plan.spec().approx() && ReasonAgainstLists(plan).empty(); }
 
 // How many lists to train when `queries` each search among `rows`. It is 0 if an exact join is as quick.
 uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
@@ -147,7 +160,8 @@ bool QuarterServes(const Plan& plan, const Glancer& glance, Pool& store_pool) {
   const JobSpec& spec = plan.spec();
   if (spec.calibrate_on() == JobSpec::ALL || spec.nprobe() > 0 || HasThreshold(spec) ||
       !AllowsAllPairs(spec) || plan.approx().has_index() || spec.k() > kLargestKForQuarter ||
-      MostSampledQueries(plan) * SampledRowBytes(plan.queries()) > kMostSharedSampleBytes)
+      MostSampledQueries(plan, UsualSampleSize(plan)) * SampledRowBytes(plan.queries()) >
+          kMostSharedSampleBytes)
     return false;
   const bool is_large = ExpectedMatches(plan.base()) * SampledRowBytes(plan.base()) >= kFewestBytesForQuarter;
   return spec.calibrate_on() == JobSpec::QUARTER ||
@@ -155,14 +169,7 @@ bool QuarterServes(const Plan& plan, const Glancer& glance, Pool& store_pool) {
           !AreNeighboursAdjacent(glance(), MetricOf(spec), store_pool));
 }
 
-}  // namespace
-
-uint32_t ListsToTrain(const Plan& plan) {
-  if (!MayApproximate(plan) || !plan.spec().match_on().empty()) return 0;
-  return ListsAmong(plan.spec(), ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()));
-}
-
-void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
+void ChooseLists(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
   const bool is_outdated = index && HasEarlierFormat(*index);
   if (!plan.spec().index().empty() && !is_outdated) RequireFresh(store, index, plan, store_pool);
   if (!plan.spec().match_on().empty()) return ChooseWithinKeys(store, plan, store_pool);
@@ -186,6 +193,22 @@ void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& in
   if (!QuarterServes(plan, glance, store_pool)) return;
   const std::vector<RowRange> quarter = ChooseQuarter(plan.base(), plan.spec().seed());
   plan.mutable_approx()->mutable_quarter()->Assign(quarter.begin(), quarter.end());
+}
+
+}  // namespace
+
+uint32_t ListsToTrain(const Plan& plan) {
+  if (!MayApproximate(plan) || !plan.spec().match_on().empty()) return 0;
+  return ListsAmong(plan.spec(), ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()));
+}
+
+void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
+  ChooseLists(store, plan, index, store_pool);
+  if (!plan.spec().approx() || plan.has_approx()) return;
+  plan.set_method_reason(!MayApproximate(plan) ? ReasonAgainstLists(plan)
+                         : plan.spec().match_on().empty()
+                             ? "the tables are too small to repay a sample and lists"
+                             : "too few queries have a large --match-on key");
 }
 
 bool CodesPay(const Plan& plan, const Fleet& fleet) {

@@ -14,8 +14,8 @@ namespace nearjoin {
 // can tell, so this is 0.
 uint32_t ListsToTrain(const Plan& plan);
 
-// Gives a plan that has its inputs an ApproxPlan, unless it runs exactly, and opens any index that can serve
-// it. Either way a stale index throws kInput.
+// Gives a plan that has its inputs an ApproxPlan, or the reason why it runs exactly, and opens any index that
+// can serve it. Either way a stale index throws kInput.
 void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool);
 
 // Whether that plan is quicker with Layout::holds_codes, which changes no row.

@@ -24,8 +24,8 @@ void Except(google::protobuf::Message& message, std::initializer_list<const char
 
 // Leaves out whose job it is, where its result goes, and who does the work at what pace.
 Plan AboutRows(Plan plan) {
-  Except(plan, {"job_id", "run_id", "revision", "fingerprint", "submitted_us", "asked_us", "accepted_us",
-                "schedule", "state_url"});
+  Except(plan, {"format_version", "job_id", "run_id", "revision", "fingerprint", "submitted_us", "asked_us",
+                "accepted_us", "schedule", "state_url"});
   Except(plan, {"side_folder", "real_out", "pinned_version", "turn_version", "partition_schema"});
   Except(*plan.mutable_spec(), {"out", "single_file", "iceberg", "partition", "allow_empty"});
   Except(plan, {"min_workers", "is_tentative", "fleet", "worker_bytes", "worker_scratch_bytes", "bounds",

@@ -343,9 +343,10 @@ struct Placer : MemoryBudget {
     add(layout.queries_on_scratch(), keeps_queries ? shape.queries : 0, layout.range_rows(),
         KeptQueryBytes(workers) + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
     // Each range keeps a second copy of its sampled queries.
-    if (layout.queries_on_scratch() && shape.sampled_queries > 0) {
-      const double share = static_cast<double>(shape.sampled_queries) / std::max<double>(shape.queries, 1);
-      add(true, shape.sampled_queries, 1 + layout.range_rows() * share, shape.query_bytes());
+    if (const uint64_t copied =
+            std::max(layout.queries_on_scratch() ? shape.sampled_queries : 0, shape.enlarged_sample)) {
+      const double share = static_cast<double>(copied) / std::max<double>(shape.queries, 1);
+      add(layout.queries_on_scratch(), copied, 1 + layout.range_rows() * share, shape.query_bytes());
     }
     // One task holds the whole sample. No block needs the working memory meanwhile.
     const uint64_t sample = (kCopiesOfSample + (layout.queries_on_scratch() ? 0 : 1)) *

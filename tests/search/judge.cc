@@ -148,8 +148,9 @@ void Judge(const Inputs& inputs, const Rankings& rankings, const Join& join, con
 
 void RequireSame(const Result& one, const Result& other) {
   RequireEqual(one.rows, other.rows, "that of another plan");
-  if (one.report.recall().SerializeAsString() != other.report.recall().SerializeAsString())
-    throw std::runtime_error("another plan reports another recall");
+  if (one.report.recall().SerializeAsString() != other.report.recall().SerializeAsString() ||
+      one.report.method_reason() != other.report.method_reason())
+    throw std::runtime_error("another plan reports another recall or reason");
 }
 
 }  // namespace nearjoin::search

@@ -93,6 +93,7 @@ std::vector<Shortcut> Shortcuts() {
           {"quarter at the readers", kApprox, without_quarter},
           {"quarter on stripes", kApprox, without_quarter},
           {"distrusted quarter", kApprox, without_quarter},
+          {"larger sample", kApprox, {"--nprobe"}},
           {"index", kBoth, {"--match-on", "--invalid"}},
           {"stripes of runs", kBoth, {"--match-on", "--invalid"}},
           {"codes", kBoth, {"--match-on", "--invalid", "--where", "--distinct-on"}}};

@@ -562,6 +562,8 @@ JobStatus Scheduler::Status() const {
   Report& report = *status.mutable_report();
   *report.mutable_sat_out() = earlier_report_.sat_out();
   crew_.Describe(report);
+  if (const auto step = FindStep(plan_, Step::CALIBRATE); step && board_.receipts().contains({*step, 0}))
+    NoteMethod(board_.receipts().at({*step, 0}), report);
   Counters& counters = *report.mutable_counters();
   placement_->AddTo(counters);
   counters.set_tasks_redone(counters.tasks_redone() + board_.repeats());

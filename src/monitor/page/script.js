@@ -156,12 +156,14 @@ function jobRow(job, workers) {
     "stripes reloaded": counters.stripes_reloaded,
   }).filter(([, number]) => number > 0);
   const waits = (verb) => (job.waits_for ? [note(`${verb} for ${job.waits_for}`)] : []);
+  const reason = report.method_reason ? [note(`exact, since ${report.method_reason}`)] : [];
+  const method = reason[0] ?? note(report.method);
   const failure = () => textCell(job.failure.message, note(job.failure.hint));
   const outcome = {
     queued: () => cell(...waits("waits")),
-    running: () => cell(...bar(job.progress), note(job.activity), note(`on ${crewOf(job, workers)} of ${workers.length} workers`), ...waits("waits")),
+    running: () => cell(...bar(job.progress), note(job.activity), method, note(`on ${crewOf(job, workers)} of ${workers.length} workers`), ...waits("waits")),
     committed: () =>
-      cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, ...waits("waited most")),
+      cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, ...reason, ...waits("waited most")),
     offered: () => cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, note("The Iceberg table gets them once Python commits them")),
     failed: failure,
     refused: failure,

@@ -1,11 +1,15 @@
 // Answers a sample of an approximate join's queries exactly, and learns from that how far to probe.
 //
-// A rule from a quarter is checked on the whole base, which only the commit waits for. If either task finds
-// fault, its receipt has an amendment, and never counts. The job then begins again with a revision.
+// A rule from a quarter is checked on the whole base, which only the commit waits for. A task that ends with
+// no rule may ask for an amendment: the whole base, a larger sample, or an exact plan. Its receipt then never
+// counts, and the job begins again with a revision. Amendments only go forward, so that ends.
 #include "base/choices.h"
 #include "join/many_matches.h"
 #include "join/query_sample.h"
+#include "partition/assignment.h"
 #include "partition/quarter.h"
+#include "plan/spec.h"
+#include "table/snapshot.h"
 #include "work/steps/blocks.h"
 
 namespace nearjoin {
@@ -13,14 +17,20 @@ namespace {
 
 // A block of the sample meets every row of the base, which pays only for many queries at once.
 constexpr uint64_t kSampleBlockRows = 512;
+constexpr uint64_t kBlocksOfLargeSample = 8;
+// So many repay loading the base again, for a layout that suits an exact join. Fewer do if its stripes sieve,
+// and so cannot prune by a threshold, or if it has passes.
+constexpr uint64_t kQueriesToRevise = 500'000;
+constexpr uint64_t kQueriesToReviseMisfit = 30'000;
 
 void AddAnswersOnStripes(Plan& plan) {
   if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
   const Layout& layout = plan.layout();
-  const uint64_t queries = MostSampledQueries(plan);
+  const uint64_t queries = MostSampledQueries(plan, ExpectedSampleSize(plan));
   const uint64_t rows =
       std::min<uint64_t>(SpanRowsIn(plan, Step::ANSWER_SAMPLE),
-                         std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
+                         std::max({kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows,
+                                   plan.approx().amendment().sampled_queries() / kBlocksOfLargeSample}));
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   AddSweep(plan, Step::ANSWER_SAMPLE, blocks,
@@ -49,14 +59,36 @@ std::vector<Need> AnswersOfSample(const TaskInPlan& task) {
   return {std::move(answers)};
 }
 
+// What to do about a sample that gives no rule. Nothing, if the join is to run exactly as it is laid out.
+std::optional<Amendment> AmendmentFor(const TaskRun& task, const std::string& reason) {
+  const Plan& plan = task.plan;
+  Amendment amendment;
+  if (UsesQuarter(plan)) {
+    NoteShortcut("distrusted quarter");
+    amendment.set_cause("by a quarter of the base, " + reason);
+    amendment.set_distrusts_quarter(true);
+    return amendment;
+  }
+  // A finding that workers know has counted already.
+  if (!task.input() || plan.approx().amendment().runs_exactly()) return std::nullopt;
+  amendment.set_cause(reason);
+  amendment.set_sampled_queries(EnlargedSample(plan, task.input()));
+  if (amendment.sampled_queries() > 0) return amendment;
+  const bool is_misfit =
+      (HasThreshold(plan.spec()) && Sieves(plan, task.findings.lists())) || plan.layout().passes() > 1;
+  const uint64_t enough = is_misfit ? kQueriesToReviseMisfit : kQueriesToRevise;
+  if (!PaysInPlan("exact revision", ExpectedMatches(plan.queries()) >= enough)) return std::nullopt;
+  NoteShortcut("exact revision");
+  amendment.set_runs_exactly(true);
+  return amendment;
+}
+
 // A revision inherits only a rule that has been checked.
 Receipt ReceiptOf(const TaskRun& task, const Probing& probing) {
   Receipt receipt;
   *receipt.mutable_recall() = probing.recall();
-  if (UsesQuarter(task.plan) && !probing.has_rule()) {
-    NoteShortcut("distrusted quarter");
-    receipt.mutable_amendment()->set_cause("by a quarter of the base, " + probing.method_reason());
-    receipt.mutable_amendment()->set_distrusts_quarter(true);
+  if (auto amendment = probing.has_rule() ? std::nullopt : AmendmentFor(task, probing.method_reason())) {
+    *receipt.mutable_amendment() = *std::move(amendment);
   } else if (task.id.step() == FindStep(task.plan, Step::CHECK_RECALL).value_or(task.id.step())) {
     *receipt.mutable_probing() = probing;
   }
@@ -70,7 +102,8 @@ Yield ChooseProbes(const TaskRun& task) {
   if (const Receipt& inherited = plan.heritage().calibration(); inherited.has_probing())
     return YieldOf(inherited.probing(), inherited);
   const Probing probing = Calibrate(plan, findings, task.input(), task.work.pool());
-  return YieldOf(probing, ReceiptOf(task, probing));
+  const Receipt receipt = ReceiptOf(task, probing);
+  return receipt.has_amendment() ? Yield{receipt} : YieldOf(probing, receipt);
 }
 
 Yield CheckRecall(const TaskRun& task) {

@@ -110,15 +110,6 @@ def test_most_of_the_sample_meets_only_the_lists_around_it(nearjoin, tmp_path):
     assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.945
 
 
-def test_runs_exactly_where_matches_are_too_rare_to_vouch_for(nearjoin, tmp_path):
-    queries, base, _ = skewed()
-    queries[:8] = base[:8] + 1e-4
-    join = [*approx_join(tmp_path, queries, base), "--metric", "l2"]
-    assert nearjoin.json(*join, "--max-distance", 0.01)["method"] == "exact"
-    found = DeltaTable(tmp_path / "out").to_pyarrow_table().sort_by("query_id")
-    assert found["query_id"].to_pylist() == found["base_id"].to_pylist() == list(range(8))
-
-
 @pytest.mark.parametrize("lists", [[], ["--lists", 600]])
 def test_rows_do_not_depend_on_how_the_job_runs(nearjoin, cluster, tmp_path, lists):
     queries, base, _ = skewed()
