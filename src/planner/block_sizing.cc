@@ -81,9 +81,9 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   // A block that waits for elevators has its queries, their best rows, as many unmerged, and their lists. If
   // rows spill, each visit has all those. While it is gathered, it has its queries twice.
   const double lists =
-      std::max(shape.probes, kFewestWaitingProbes) * 16 +
+      std::max(shape.probes, kFewestWaitingProbes) * 13 +
       (shape.may_spill ? 4 * shape.probes * std::min<double>(layout.stripes(), kSpilledVisits) : 0);
-  const double waiting = layout.block_rows() * (shipped + std::max(shipped, 3 * candidates + lists));
+  const double waiting = layout.block_rows() * (shipped + std::max(shipped, 2 * candidates + lists));
   const uint32_t busy =
       std::min(layout.blocks_per_worker(), layout.has_elevator() ? BusyBlocks(fleet) : UINT32_MAX);
   return busy * owned + (layout.blocks_per_worker() - busy) * waiting + layout.tiles_per_worker() * tile +

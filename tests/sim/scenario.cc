@@ -24,6 +24,7 @@
 #include "sim/reference.h"
 #include "sim/revisions.h"
 #include "sim/room_auditor.h"
+#include "sim/small_parcels.h"
 #include "sim/solo.h"
 #include "sim/user.h"
 
@@ -470,7 +471,13 @@ void SayLastWords(int signal) {
 
 Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) {
   if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
-  return Scenario(seed, trace, only).Run();
+  const SmallParcels parcels(seed);
+  Verdict verdict = Scenario(seed, trace, only).Run();
+  for (const char* way : {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles",
+                          "no floors", "returned tiles", "taking over"}) {
+    if (parcels.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
+  }
+  return verdict;
 }
 
 Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {

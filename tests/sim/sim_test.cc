@@ -26,7 +26,9 @@ struct Simulator : testing::Test {
 TEST_F(Simulator, NoSeedBreaksAPromise) {
   const Tally tally = RunSeeds(0, 3000, 5);
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
-  for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED"}) {
+  for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED",
+                             "early blocks", "rerouted blocks", "inbox on scratch", "joined tiles",
+                             "no floors", "returned tiles", "taking over"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }

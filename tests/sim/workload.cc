@@ -127,6 +127,23 @@ void DrawTuning(Dice& dice, Tuning& tuning) {
   tuning.set_stripe_by(dice.Pick({Tuning::EITHER, Tuning::CHUNKS, Tuning::LISTS, Tuning::LISTS}));
 }
 
+// Queries then probe several stripes on other workers.
+void DrawParking(Dice dice, const Style& style, Job& job) {
+  JobSpec& spec = job.spec;
+  if (!spec.index().empty() || !dice.Chance(0.15)) return;
+  DrawApproximation(dice, spec);
+  spec.set_lists(dice.Int(6, 12));
+  if (spec.nprobe() > 0) spec.set_nprobe(dice.Int(2, 5));
+  Tuning& tuning = *spec.mutable_tuning();
+  tuning.set_stripe_by(Tuning::LISTS);
+  tuning.set_stripes(dice.Int(3, 8));
+  tuning.set_copies(dice.Int(1, 2));
+  tuning.set_passes(0);
+  tuning.set_force_scratch(dice.Chance(0.6));
+  tuning.set_block_rows(dice.Int(4, 16));
+  DrawQuarter(Dice(dice.Next()), style, job);
+}
+
 // Some pairs repeat, and some name a row that neither table has.
 Exclusions DrawExclusions(Dice& dice, const Style& style, const Job& job) {
   const auto draw_id = [&](const std::vector<Row>& rows, const TableSpec& spec) {
@@ -243,8 +260,11 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   }
   if (!spec.index().empty() && dice.Chance(0.4)) job.earlier_base = DrawEarlierVersion(dice, job.base);
   if (const auto own = dice.Aside()) DrawConditionAndGroups(*own, spec);
-  if (auto own = dice.Aside(); own && spec.approx() && !is_small_batch)
+  if (auto own = dice.Aside(); own && spec.approx() && !is_small_batch) {
     DrawQuarter(Dice(own->Next()), style, job);
+  } else if (own && !is_small_batch) {
+    DrawParking(Dice(Hash(own->Next(), 1)), style, job);
+  }
   return job;
 }
 

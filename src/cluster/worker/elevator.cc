@@ -9,7 +9,9 @@ namespace nearjoin {
 namespace {
 
 // For each neighbour that a tile seeks, single fetches cost about as much as loading so many rows in order.
-constexpr uint64_t kRowsPerNeighbour = 4;
+constexpr uint64_t kRowsPerNeighbour = 32;
+// A line with so few for each is worth leaving other work, and coming back to it.
+constexpr uint64_t kRowsPerNeighbourToLeave = 4;
 // What a stop costs, with and without codes, against fetching the stripe from a peer.
 constexpr double kShareOfLoad = 0.05;
 constexpr double kShareOfCoding = 0.15;
@@ -51,14 +53,14 @@ Elevator::Choice Elevator::Weigh(const Line& line, std::shared_ptr<const StripeL
   const bool is_here = !context_.layout().has_elevator() || (stop_ && stop_->stripe.lock() == stripe);
   const bool is_coded = stripe->is_coded();
   const uint64_t neighbours = line.queries * PlannedNeighbours(context_.plan());
-  const bool is_worth_a_stop = !is_here && Pays("loads", neighbours * kRowsPerNeighbour >= stripe->rows());
-  const bool needs_stop = is_worth_a_stop || (!is_here && !is_coded);
+  const bool needs_stop =
+      !is_here && (!is_coded || Pays("loads", neighbours * kRowsPerNeighbour >= stripe->rows()));
   const auto rank = [&] {
     if (first.standing == TileKey::SPARE) return kSpare;
     if (first.standing == TileKey::FLOORLESS) return kFloorless;
     // Where blocks come in waves, each new one must not call the elevator away from its stop.
     if (first.standing == TileKey::HOME && !(needs_stop && visited_.contains(first.stripe))) return kHome;
-    if (needs_stop && !is_worth_a_stop) return kFew;
+    if (needs_stop && neighbours * kRowsPerNeighbourToLeave < stripe->rows()) return kFew;
     const bool is_shared = context_.routes().HoldersOf(first.stripe).size() > 1;
     return is_shared && first.standing != TileKey::HOME ? kShared : kLone;
   }();

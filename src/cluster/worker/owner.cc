@@ -18,6 +18,7 @@ constexpr double kMergeGrowth = 0.25;
 // Or once they have so many rows, as multiples of k for each query.
 constexpr double kWorthwhileRows = 0.2;
 constexpr double kMostUnmergedRows = 2;
+constexpr double kMostUnmergedRowsOfMany = 0.5;  // With an elevator, for which many blocks are open.
 constexpr double kWriteCost = 0.01;
 constexpr uint32_t kFewBlocks = 8;
 constexpr uint64_t kFewValues = 1 << 18;
@@ -242,8 +243,9 @@ bool Owner::ShouldMerge() const {
   const bool has_grown = static_cast<double>(unmerged_.size()) >= kMergeGrowth * static_cast<double>(merged_);
   const bool floors_are_stale = round_.widens && !round_.visits.empty() && (delivery_.is_idle() || has_grown);
   // A tile that is yet to be sent gets higher floors, and so has far fewer rows to score and return.
-  const double worthwhile =
-      !round_.visits.empty() || delivery_.HasUnsent() ? kWorthwhileRows : kMostUnmergedRows;
+  const double worthwhile = !round_.visits.empty() || delivery_.HasUnsent() ? kWorthwhileRows
+                            : context_.layout().has_elevator()              ? kMostUnmergedRowsOfMany
+                                                                            : kMostUnmergedRows;
   const auto full = static_cast<double>(
       span_->size() * std::min(context_.plan().spec().k(), PlannedNeighbours(context_.plan())));
   return !unmerged_.empty() && (floors_are_stale || static_cast<double>(unmerged_rows_) >= worthwhile * full);

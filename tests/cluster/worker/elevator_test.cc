@@ -8,13 +8,14 @@ namespace {
 using testing::ElementsAre;
 using testing::ElementsAreArray;
 
-// Each of three stripes has all eight rows. Two queries are worth a load. The last stripe is shared.
+// Each of three stripes has all eight rows eight times. Two queries are worth a stop, and 16 are worth
+// leaving one. The last stripe is shared.
 class ElevatorTest : public Trio {
  protected:
   ElevatorTest() {
     plan.mutable_layout()->set_values_on_scratch(true);
     plan.mutable_layout()->set_has_elevator(true);
-    plan.mutable_layout()->set_piece_rows(8);
+    plan.mutable_layout()->set_piece_rows(64);
     plan.mutable_layout()->set_coded_rows(1000);
     context.work = std::make_shared<Work>(plan, Resources{store, runtime.pool(), runtime.scratch(), nullptr});
     elevator.emplace(context, relay.emplace(context, Findings()),
@@ -23,9 +24,10 @@ class ElevatorTest : public Trio {
                                      [this](const Error& /*error*/) { ++errors; }});
     rows = context.work->ReadChunk({}, {}).first;
     for (uint32_t stripe = 0; stripe < 3; ++stripe)
-      stripes.push_back(
-          context.work->BuildStripe(nullptr, {}, stripe, {context.work->HoldOnScratch(AsSlices(rows), {})})
-              .stripe);
+      stripes.push_back(context.work
+                            ->BuildStripe(nullptr, {}, stripe,
+                                          std::vector(8, context.work->HoldOnScratch(AsSlices(rows), {})))
+                            .stripe);
     Routes routes;
     RouteChange& change = *routes.add_changes();
     change.add_joined("holder");
@@ -111,10 +113,10 @@ TEST_F(ElevatorTest, OnACodedStripeAFewQueriesFetchTheirValuesAndManyHaveThemLoa
 }
 
 TEST_F(ElevatorTest, ItStaysWhileTilesWaitAndLeavesOnlyOnceTheyHaveEnded) {
-  Offer(0, 2);
-  Offer(1, 2);
+  Offer(0, 16);
+  Offer(1, 16);
   EXPECT_EQ(Serve(), 1);
-  Offer(0, 2);
+  Offer(0, 16);
   EXPECT_EQ(Serve(/*idle_seconds=*/std::nullopt), 3);
   EXPECT_EQ(Serve(/*idle_seconds=*/std::nullopt), std::nullopt);
   EXPECT_EQ(Serve(), 2);
@@ -122,27 +124,35 @@ TEST_F(ElevatorTest, ItStaysWhileTilesWaitAndLeavesOnlyOnceTheyHaveEnded) {
 }
 
 TEST_F(ElevatorTest, HomesComeFirstThenLoneStripesThenSharedOnesThenThoseOfOtherCopies) {
-  Offer(2, 2, TileKey::SPARE);
-  Offer(2, 2);
-  Offer(0, 2);
-  Offer(0, 2, TileKey::HOME);
-  Offer(2, 2, TileKey::HOME);
+  Offer(2, 16, TileKey::SPARE);
+  Offer(2, 16);
+  Offer(0, 16);
+  Offer(0, 16, TileKey::HOME);
+  Offer(2, 16, TileKey::HOME);
   EXPECT_THAT(ServeAll(), ElementsAre(4, 5, 3, 2, 1));
 }
 
+TEST_F(ElevatorTest, AFewTilesThatNeedAStopDoNotCallItAwayFromASharedStripe) {
+  Offer(2, 16);
+  Offer(2, 16);
+  EXPECT_EQ(Serve(), 1);
+  Offer(0, 2);
+  EXPECT_THAT(ServeAll(), ElementsAre(2, 3));
+}
+
 TEST_F(ElevatorTest, ALaterBlocksHomeWaitsForTheEndOfTheStop) {
-  Offer(0, 2, TileKey::HOME);
-  Offer(1, 2);
-  Offer(1, 2);
+  Offer(0, 16, TileKey::HOME);
+  Offer(1, 16);
+  Offer(1, 16);
   EXPECT_EQ(Serve(), 1);
   EXPECT_EQ(Serve(), 2);
-  Offer(0, 2, TileKey::HOME);
+  Offer(0, 16, TileKey::HOME);
   EXPECT_THAT(ServeAll(), ElementsAre(3, 4));
 }
 
 TEST_F(ElevatorTest, ItOpensAStripeForTilesWithoutFloorsButServesThemOnlyAfterAnIdleWhile) {
-  Offer(0, 2, TileKey::FLOORLESS);
-  Offer(0, 2, TileKey::FLOORLESS);
+  Offer(0, 16, TileKey::FLOORLESS);
+  Offer(0, 16, TileKey::FLOORLESS);
   runtime.Advance(10);
   EXPECT_EQ(Serve(/*idle_seconds=*/0.5), std::nullopt);
   EXPECT_EQ(stops, 1);
@@ -151,7 +161,7 @@ TEST_F(ElevatorTest, ItOpensAStripeForTilesWithoutFloorsButServesThemOnlyAfterAn
 }
 
 TEST_F(ElevatorTest, AStopThatFailsIsReportedAndTriedAgain) {
-  Offer(0, 2);
+  Offer(0, 16);
   runtime.Settle();
   elevator->Steer(0);
   runtime.FailNextWork(Error(ErrorKind::kUnavailable, "no files left"));
