@@ -47,6 +47,8 @@ struct JobContext {
   Counters counters;
   Latency tile_latency;  // From sending a tile to its result.
   Latency tile_scoring;  // The part of that in which its holder scored it.
+  // By holder: how long its latest parked tiles were due, and when the last of them left.
+  std::map<Address, std::pair<Latency, double>> parked_waits;
 
   const Plan& plan() const { return work->plan(); }
   const Layout& layout() const { return plan().layout(); }

@@ -16,6 +16,7 @@ constexpr size_t kParcelsPerHolder = 2;
 constexpr int kTriesOfPiece = 5;
 // A tile that is answered sooner is not worth an offer to another copy.
 constexpr double kSpareSeconds = 0.5;
+constexpr double kFarBehind = 2;
 // A block that hears nothing reminds its holders after this long, plus a share of its tiles' wait.
 constexpr double kRemindSeconds = 1;
 constexpr double kRemindShare = 0.25;
@@ -55,13 +56,35 @@ void Parking::Park(std::vector<Visit>& visits) {
 }
 
 // Each block has its own order of the holders, so the copies of a stripe get equal shares.
+std::vector<Address> Parking::HoldersFor(uint32_t stripe) const {
+  std::vector<Address> holders = PreferredHolders(context_, stripe, task_.index);
+  if (holders.size() < 2) return holders;
+  const auto wait_at = [&](const Address& holder) {
+    const auto known = context_.parked_waits.find(holder);
+    if (known == context_.parked_waits.end()) return 0.0;
+    const auto& [wait, at] = known->second;
+    return wait.Usual(0) * std::exp2((at - context_.runtime.Now()) / kHalfLifeSeconds);
+  };
+  const double least = wait_at(std::ranges::min(holders, {}, wait_at));
+  std::ranges::stable_partition(holders, [&](const Address& holder) {
+    return wait_at(holder) <= kFarBehind * least + kSpareSeconds && !context_.peers.IsSilent(holder);
+  });
+  return holders;
+}
+
+void Parking::NoteWait(const Tile& tile) {
+  auto& [wait, at] = context_.parked_waits[tile.holder];
+  at = context_.runtime.Now();
+  wait.Add(at - tile.due_since);
+}
+
 void Parking::Distribute(std::vector<Visit>& visits) {
   const Address& self = context_.runtime.address();
   std::map<Address, uint64_t> parcel_for;
   std::set<Address> homes;
   std::erase_if(visits, [&](const Visit& visit) {
     if (visit.party->probes.size() == 0 || visit.may_sketch) return false;
-    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe, task_.index);
+    const std::vector<Address> holders = HoldersFor(visit.stripe);
     if (holders.empty() || (holders.front() != self && context_.layout().inbox_bytes() == 0)) return false;
     const uint64_t parcel = parcel_for.try_emplace(holders.front(), context_.runtime.Random()).first->second;
     const uint64_t number = context_.runtime.Random();
@@ -225,6 +248,7 @@ std::optional<Parking::Tile> Parking::OnClaim(const Address& holder, uint64_t nu
   const auto tile = tiles_.find(number);
   if (tile == tiles_.end() || (tile->second.holder != holder && !tile->second.spares.contains(holder)))
     return std::nullopt;
+  NoteWait(tile->second);
   return Remove(number);
 }
 
@@ -242,13 +266,14 @@ void Parking::OnDecline(const Address& holder, const TileKeys& tiles) {
 void Parking::OnAnswer(const Address& holder, uint64_t number) {
   if (!tiles_.contains(number)) return;
   answered_at_ = context_.runtime.Now();
+  NoteWait(tiles_.at(number));
   Withdraw(number, holder);
 }
 
 // To the next copy in this block's order. Widening reaches one more, and repeats the earlier offers.
 void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
   tile.has_spares = true;
-  std::vector<Address> others = PreferredHolders(context_, tile.visit.stripe, task_.index);
+  std::vector<Address> others = HoldersFor(tile.visit.stripe);
   std::erase(others, tile.holder);
   others.resize(std::min(others.size(), widens ? tile.spares.size() + 1 : 1));
   for (const Address& other : others) {

@@ -73,6 +73,9 @@ class Parking {
 
   TileKey::Standing StandingOf(const Visit& visit) const;
   void AddTo(TileKeys& keys, uint64_t number, const Tile& tile, TileKey::Standing standing) const;
+  // The PreferredHolders for this block. Those that have lately been far behind the others come last.
+  std::vector<Address> HoldersFor(uint32_t stripe) const;
+  void NoteWait(const Tile& tile);
   void Distribute(std::vector<Visit>& visits);
   Detached Ship(uint64_t parcel, Address holder);
   // False if the holder will not have it.
