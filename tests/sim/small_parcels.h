@@ -29,6 +29,7 @@ class SmallParcels {
       return current != nullptr && name == "waiting for floors" ? current->Draw(name) % 4 > 0 : usual;
     }
     uint64_t Size(std::string_view name, uint64_t /*least*/, uint64_t usual) override {
+      if (current != nullptr && name == "spare") return 1;
       if (current == nullptr || (name != "piece" && name != "segment" && name != "inbox")) return usual;
       return std::min(usual, uint64_t{name == "inbox" ? 512U : 32U} << current->Draw(name) % 6);
     }

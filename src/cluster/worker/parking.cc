@@ -16,6 +16,8 @@ constexpr size_t kParcelsPerHolder = 2;
 constexpr int kTriesOfPiece = 5;
 // A tile that is answered sooner is not worth an offer to another copy.
 constexpr double kSpareSeconds = 0.5;
+// Nor is one with fewer queries, whose messages cost more than its share of a joined search.
+constexpr uint64_t kFewestSpareQueries = 64;
 constexpr double kFarBehind = 2;
 // A block that hears nothing reminds its holders after this long, plus a share of its tiles' wait.
 constexpr double kRemindSeconds = 1;
@@ -273,6 +275,7 @@ void Parking::OnAnswer(const Address& holder, uint64_t number) {
 // To the next copy in this block's order. Widening reaches one more, and repeats the earlier offers.
 void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
   tile.has_spares = true;
+  if (!widens && tile.visit.party->queries.size() < SizeOf("spare", 1, kFewestSpareQueries)) return;
   std::vector<Address> others = HoldersFor(tile.visit.stripe);
   std::erase(others, tile.holder);
   others.resize(std::min(others.size(), widens ? tile.spares.size() + 1 : 1));
