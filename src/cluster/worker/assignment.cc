@@ -102,6 +102,7 @@ Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId 
     on_crowded_ = nullptr;
     NoteShortcut("crowded block", !some);
     if (!some) {
+      owner_->Abandon();
       count = DivideUp(count, kSetsOfCrowded);
       continue;
     }
