@@ -1,5 +1,7 @@
 # APPROX: shadows of centroids, and the price of a cache line
 
+Overruled in part by [zones of lists](approx-zones.md): zones have replaced shadows.
+
 Text embeddings of 384 dims, k = 20, recall 0.95, on 4 cores of a very busy Xeon. Times are core-seconds of single runs of 350k x 2M, unless said otherwise.
 Most pairs of variants ran side by side. Different rows had different loads.
 

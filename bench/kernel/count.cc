@@ -22,6 +22,7 @@ namespace {
 
 constexpr double kRecall = 0.95;
 constexpr size_t kBatch = 64;
+constexpr uint64_t kStripeRows = 250'000;
 
 struct Options {
   GenerateOptions tables{.dims = 256, .text_like = true};
@@ -29,11 +30,9 @@ struct Options {
   uint32_t queries = 2000;
   uint32_t k = 20;
   std::vector<uint32_t> lists;
-  std::vector<uint32_t> zone_lists{64};
-  std::vector<uint32_t> breadths{4, 16};
   uint64_t rows_per_list = ivf::kJoinEffort.rows_per_list;
   uint32_t threads = std::thread::hardware_concurrency();
-  bool loosen = false;
+  bool descend = false;
 };
 
 struct Vectors {
@@ -108,9 +107,8 @@ struct Witnesses {
 };
 
 // With one limit on the product's priority, and the best of its weights.
-void Report(const std::string& way, const Lists& lists, const Placing& placing,
-            std::span<const uint32_t> zone_of_list, const Witnesses& seen, const Options& options,
-            Pool& pool) {
+void Report(const std::string& way, const Lists& lists, const Placing& placing, const Witnesses& seen,
+            const Options& options, Pool& pool) {
   std::vector<double> sizes(lists.spreads_size());
   const double weight = static_cast<double>(options.tables.base_rows) / (seen.rows.rows - seen.neighbours);
   for (size_t row = seen.neighbours; row < seen.rows.rows; ++row) {
@@ -125,7 +123,7 @@ void Report(const std::string& way, const Lists& lists, const Placing& placing,
     homes.Append(some);
   }
   std::array<double, 4> best{INFINITY};
-  for (const double spread_weight : {0.0, 0.25}) {
+  for (const double spread_weight : {0.0, 0.25, 0.5}) {
     const ivf::Router router(lists, Metric::kCosine, spread_weight);
     const std::vector<ivf::Rating> ratings = router.Rate(seen.queries, homes, pool).values;
     std::vector<double> needed;
@@ -138,107 +136,20 @@ void Report(const std::string& way, const Lists& lists, const Placing& placing,
     const double routing = CoreSeconds([&] { probes = router.Probe(seen.queries, rule, pool).lists; });
     std::array<double, 4> sums{0, static_cast<double>(probes.values.size()), 0, routing};
     for (size_t query = 0; query < probes.size(); ++query) {
-      std::set<uint32_t> zones;
+      std::set<uint64_t> stripes;
       for (const uint32_t list : probes[query]) {
         sums[0] += sizes[list];
-        zones.insert(zone_of_list[list]);
+        stripes.insert(list * (options.tables.base_rows / sizes.size()) / kStripeRows);
       }
-      sums[2] += static_cast<double>(zones.size());
+      sums[2] += static_cast<double>(stripes.size());
     }
     best = std::min(best, sums);
   }
   const auto queries = static_cast<double>(seen.queries.rows);
-  std::cout << std::format("  {:<34} {:8.0f} pairs {:6.1f} probes {:5.1f} zones {:6.1f} us to route", way,
+  std::cout << std::format("  {:<34} {:8.0f} pairs {:6.1f} probes {:5.1f} stripes {:6.1f} us to route", way,
                            best[0] / queries, best[1] / queries, best[2] / queries, 1e6 * best[3] / queries)
             << "\n"
             << std::flush;
-}
-
-// Its second list is chosen as a Spiller does, among the lists that `may_be_second` lets pass.
-void PlaceByCosts(std::vector<std::pair<float, uint32_t>>& near, const Matrix& centroids,
-                  const auto& may_be_second, uint32_t& first, uint32_t& second) {
-  const auto [least, nearest] = std::ranges::min(near);
-  first = second = nearest;
-  std::erase_if(near,
-                [&](const auto& each) { return each.second == first || !may_be_second(first, each.second); });
-  const auto end = near.begin() + std::min<ptrdiff_t>(8, std::ssize(near));
-  std::ranges::partial_sort(near, end);
-  const auto at = [&](uint32_t list) { return static_cast<const float*>(centroids.Slice(list, 1).data); };
-  double best = INFINITY;
-  for (const auto [square, list] : std::span(near.begin(), end)) {
-    const double between =
-        std::transform_reduce(at(first), at(first) + centroids.dims, at(list), 0.0F, std::plus(),
-                              [](float a, float b) { return (a - b) * (a - b); });
-    const double along = (least + square - between) / 2;
-    const double loss = square + 2 * along * along / std::max(least, 1e-9F);
-    if (loss < best) std::tie(best, second) = std::pair(loss, list);
-  }
-}
-
-// Zones are a flat k-means of the centroids. A row weighs the lists of its nearest zones.
-void CountZones(const Lists& lists, uint32_t zone_lists, const Witnesses& seen, const Options& options,
-                Pool& pool) {
-  const Matrix centroids = CentroidsOf(lists.tree());
-  const std::vector<uint32_t> all = CountUpTo(centroids.rows);
-  const uint32_t count = DivideUp(centroids.rows, zone_lists);
-  CentroidTree zones = CentroidTree::Train({centroids, all}, count, 0, pool);
-  zones.Loosen({centroids, all}, pool);
-  zones.Narrow(pool);
-  const kmeans::Codebook centres({zones.centroids(), CountUpTo(zones.leaves())});
-  std::vector<uint32_t> zone_of_list(all.size());
-  centres.Nearest({centroids, all}, zone_of_list);
-  const Ragged<uint32_t> members = GroupBy(zone_of_list, zones.leaves());
-  const kmeans::Frame frame{std::vector<double>(centroids.dims), 30'000};
-  std::vector<kmeans::Codebook> books(zones.leaves(), kmeans::Codebook());
-  for (size_t zone = 0; zone < books.size(); ++zone) {
-    books[zone].frame = frame;
-    if (!members[zone].empty()) books[zone].Pack({centroids, members[zone]});
-  }
-  kmeans::Codebook top;
-  top.frame = frame;
-  top.Pack({zones.centroids(), CountUpTo(zones.leaves())});
-  const kmeans::Points points = Directions(seen.rows);
-  for (const uint32_t breadth : options.breadths) {
-    if (breadth > books.size()) continue;
-    Placing anywhere{CountUpTo(points.size()), CountUpTo(points.size())};
-    Placing within = anywhere;
-    std::atomic<uint64_t> weighed = 0;
-    pool.ParallelRanges(points.size(), 4096, [&](size_t begin, size_t end) {
-      const auto costs = hwy::AllocateAligned<int32_t>(all.size() + kmeans::Panel::kGroup);
-      std::vector<std::vector<uint32_t>> visitors(books.size());
-      for (size_t row = begin; row < end; ++row) {
-        top.panel.Costs(points, row, 1, costs.get());
-        std::vector<uint32_t> order = CountUpTo(books.size());
-        std::ranges::partial_sort(order, order.begin() + breadth, {},
-                                  [&](uint32_t zone) { return costs[zone]; });
-        for (const uint32_t zone : std::span(order).first(breadth)) visitors[zone].push_back(row);
-      }
-      std::vector<std::vector<std::pair<float, uint32_t>>> near(end - begin);
-      for (size_t zone = 0; zone < books.size(); ++zone) {
-        for (const uint32_t row : visitors[zone]) {
-          if (members[zone].empty()) break;
-          books[zone].panel.Costs(points, row, 1, costs.get());
-          for (size_t i = 0; i < members[zone].size(); ++i)
-            near[row - begin].emplace_back(1 + 2.0 * costs[i] / frame.scale / frame.scale, members[zone][i]);
-        }
-      }
-      for (size_t row = begin; row < end; ++row) {
-        auto& some = near[row - begin];
-        weighed += some.size() + books.size();
-        auto again = some;
-        PlaceByCosts(
-            some, centroids, [](uint32_t, uint32_t) { return true; }, anywhere.firsts[row],
-            anywhere.seconds[row]);
-        PlaceByCosts(
-            again, centroids, [&](uint32_t a, uint32_t b) { return zone_of_list[a] == zone_of_list[b]; },
-            within.firsts[row], within.seconds[row]);
-      }
-    });
-    Report(std::format("{} zones of {} ({} weighed)", breadth, zone_lists, weighed / points.size()), lists,
-           {within.firsts, within.firsts}, zone_of_list, seen, options, pool);
-    Report("  and a second in its zone", lists, within, zone_of_list, seen, options, pool);
-    Report("  and a second in any of those", lists, anywhere, zone_of_list, seen, options, pool);
-  }
 }
 
 void Count(const RowMaker& base, uint32_t count, const Witnesses& seen, const Options& options, Pool& pool) {
@@ -246,28 +157,22 @@ void Count(const RowMaker& base, uint32_t count, const Witnesses& seen, const Op
   const Vectors sample(base, options.tables.base_rows - rows, rows, seen.rows.dims, pool);
   Lists lists;
   const double training = CoreSeconds([&] {
-    lists = ivf::TrainLists(sample.matrix(), CountUpTo(rows), count, ivf::kJoinEffort.choices,
-                            Metric::kCosine, 0, pool, [&](uint32_t, double) { return options.loosen; });
+    lists = ivf::TrainLists(sample.matrix(), CountUpTo(rows), count,
+                            (options.descend ? ivf::kJoinEffort : ivf::kSeekingEffort).choices,
+                            Metric::kCosine, 0, pool);
   });
   const CentroidTree tree(lists.tree(), pool);
-  const ivf::Spiller spiller(lists, pool);
-  std::vector<uint32_t> descended(seen.rows.rows);
-  Placing nearest;
-  const double descending = CoreSeconds([&] { tree.Assign(seen.rows, descended, pool); });
-  const double weighing = CoreSeconds([&] { nearest = spiller.Assign(seen.rows, pool); });
+  const ivf::Spiller spiller(lists);
+  std::vector<uint32_t> own(seen.rows.rows);
+  Placing spilled;
+  const double assigning = CoreSeconds([&] { tree.Assign(seen.rows, own, pool); });
+  const double spilling = CoreSeconds([&] { spilled = spiller.Assign(seen.rows, pool); });
   std::cout << std::format(
-      "{} lists, {:.0f} rivals, trained in {:.1f} s. A row descends in {:.2f} us, and "
-      "seeks in {:.2f}\n",
-      tree.leaves(), lists.rivals(), training, 1e6 * descending / seen.rows.rows,
-      1e6 * weighing / seen.rows.rows);
-  std::vector<uint32_t> zone_of_list = CountUpTo(tree.leaves());
-  for (uint32_t& zone : zone_of_list) zone /= options.zone_lists[0];
-  if (!options.loosen) Report("descent", lists, {descended, descended}, zone_of_list, seen, options, pool);
-  Report("nearest", lists, {nearest.firsts, nearest.firsts}, zone_of_list, seen, options, pool);
-  Report("  and a second anywhere", lists, nearest, zone_of_list, seen, options, pool);
-  for (const uint32_t zone_lists : options.zone_lists) {
-    if (2 * zone_lists <= count) CountZones(lists, zone_lists, seen, options, pool);
-  }
+      "{} lists, {:.0f} rivals, trained in {:.1f} s. A row finds one in {:.2f} us, and two in {:.2f}\n",
+      tree.leaves(), lists.rivals(), training, 1e6 * assigning / seen.rows.rows,
+      1e6 * spilling / seen.rows.rows);
+  Report("one list", lists, {own, own}, seen, options, pool);
+  Report("two lists", lists, spilled, seen, options, pool);
 }
 
 RowMaker Stored(const std::string& folder, uint64_t& count, uint32_t& dims, Pool& pool) {
@@ -315,12 +220,10 @@ int main(int argc, char** argv) {
   app.add_option("--queries", options.queries);
   app.add_option("-k", options.k, "1 imitates 20 among ten times the rows");
   app.add_option("--lists", options.lists)->required();
-  app.add_option("--zone-lists", options.zone_lists, "Lists in a zone");
-  app.add_option("--breadths", options.breadths, "Zones in which a row seeks its list");
   app.add_option("--rows-per-list", options.rows_per_list, "To train on");
   app.add_option("--threads", options.threads);
   app.add_flag("--clustered{false}", options.tables.text_like, "Generate the usual shape");
-  app.add_flag("--loosen", options.loosen, "Train as for rows that spill");
+  app.add_flag("--descend", options.descend, "Let rows descend the tree, in place of seeking their lists");
   CLI11_PARSE(app, argc, argv);
   nearjoin::Run(options);
 }

@@ -10,7 +10,6 @@
 #include "base/hash.h"
 #include "ivf/ranking.h"
 #include "ivf/sizing.h"
-#include "ivf/spilling.h"
 #include "kernel/score.h"
 #include "kmeans/branches.h"
 
@@ -65,9 +64,12 @@ double MeanRivals(const CentroidTree& tree, const Matrix& sample, std::span<cons
   return rivals / static_cast<double>(rows.size());
 }
 
-// All but the rivals.
-Tally TallyAssigned(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> list_of_row,
-                    std::span<const uint32_t> order, size_t first_unseen, Pool& pool) {
+}  // namespace
+
+Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> order,
+                size_t first_unseen, Pool& pool) {
+  std::vector<uint32_t> list_of_row(sample.rows);
+  tree.Assign(sample, list_of_row, pool);
   const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
   std::vector<uint32_t> sizes(tree.leaves());
   for (const uint32_t list : list_of_row) ++sizes[list];
@@ -89,10 +91,9 @@ Tally TallyAssigned(const CentroidTree& tree, const Matrix& sample, std::span<co
     tally.add_rows(sizes[list]);
     tally.add_spreads(spreads[list]);
   }
+  tally.set_rivals(MeanRivals(tree, sample, order.subspan(first_unseen)));
   return tally;
 }
-
-}  // namespace
 
 void Unfold(Lists& lists) {
   if (lists.branches().empty()) return;
@@ -104,15 +105,6 @@ void Unfold(Lists& lists) {
 StoredTree TreeOf(Lists lists) {
   Unfold(lists);
   return std::move(*lists.mutable_tree());
-}
-
-Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> order,
-                size_t first_unseen, Pool& pool) {
-  std::vector<uint32_t> list_of_row(sample.rows);
-  tree.Assign(sample, list_of_row, pool);
-  Tally tally = TallyAssigned(tree, sample, list_of_row, order, first_unseen, pool);
-  tally.set_rivals(MeanRivals(tree, sample, order.subspan(first_unseen)));
-  return tally;
 }
 
 Fit Describe(std::span<const Tally> tallies, Lists& lists) {
@@ -165,35 +157,17 @@ bool NeighboursAreAlike(const Matrix& rows) {
 }
 
 Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t count, uint32_t choices,
-                 Metric metric, uint64_t seed, Pool& pool,
-                 const std::function<bool(uint32_t, double)>& spills) {
+                 Metric metric, uint64_t seed, Pool& pool) {
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   const kmeans::PickedRows rows{sample, order.first(seen), metric == Metric::kCosine};
   auto tree = CentroidTree::Train(rows, count, seed, pool);
-  double rivals = tree.leaves();
-  const auto will_spill = [&] { return spills && spills(tree.leaves(), rivals); };
-  if (will_spill()) rivals = MeanRivals(tree, sample, order.subspan(seen));
-  // Rows that spill never descend the tree.
-  if (!will_spill()) {
-    tree.Refine(rows, choices, pool);
-    rivals = MeanRivals(tree, sample, order.subspan(seen));
-  }
-  const bool is_spilled = will_spill();
-  if (is_spilled) tree.Loosen(rows, pool);
+  tree.Refine(rows, choices, pool);
   if (!sample.is_double) tree.Narrow(pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
-  std::vector<uint32_t> list_of_row(sample.rows);
-  if (is_spilled) {
-    list_of_row = Spiller(lists, pool).Assign(sample, pool).firsts;
-  } else {
-    tree.Assign(sample, list_of_row, pool);
-  }
-  *lists.mutable_trained_fit() =
-      Describe(std::array{TallyAssigned(tree, sample, list_of_row, order, seen, pool)}, lists);
-  lists.set_rivals(rivals);
+  *lists.mutable_trained_fit() = Describe(std::array{TallyRows(tree, sample, order, seen, pool)}, lists);
   return lists;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 
 #include "base/matrix.h"
@@ -21,11 +20,9 @@ inline constexpr size_t kFewestRowsPerList = 4;
 
 // Trains at most `count` lists; see CentroidTree::Refine for `choices`. `order` has each of the sample's rows
 // once, and the lists depend only on the rows in that order. The last one in kRowsPerUnseenRow of them are
-// left out of the training, to measure the fit. `spills` tells from the lists' number and rivals whether rows
-// will spill.
+// left out of the training, to measure the fit.
 Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t count, uint32_t choices,
-                 Metric metric, uint64_t seed, Pool& pool,
-                 const std::function<bool(uint32_t, double)>& spills = {});
+                 Metric metric, uint64_t seed, Pool& pool);
 
 // About how many of so many lists a query would probe, judged from a few thousand rows of the base.
 double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& pool);

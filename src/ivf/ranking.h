@@ -1,9 +1,8 @@
 // The lists in the order of their costs for one query, sorted only as far as they are asked for.
 //
-// With landmarks, groups of lists are also weighed only as needed, in ever wider *circles*. A circle ranks
-// those of its lists that are cheaper than nearly all on its fringe. Any cheaper list that turns up later
-// counts as costing just more than these. So the order is nearly true, and the same however far it is asked
-// for.
+// Among many lists, a query first weighs only those of its nearest zones, and ranks the cheapest thousand or
+// so: its *circle*. If it asks for more, it weighs all. Any cheaper list that turns up then counts as costing
+// just more than those of the circle. So the order is nearly true, and the same however far it is asked for.
 #pragma once
 
 #include <algorithm>
@@ -13,34 +12,32 @@
 #include <span>
 #include <vector>
 
-#include "ivf/landmarks.h"
-#include "kmeans/lattice.h"
+#include "kmeans/codebook.h"
+#include "kmeans/zones.h"
 
 namespace nearjoin::ivf {
 
-class Circles;
-
 class Ranking {
  public:
-  explicit Ranking(size_t lists);
+  explicit Ranking(size_t lists) : lists_(lists) {}
 
   // Starts on another query. Its costs are as kmeans::Panel writes them, and outlive their use here.
-  // If there are `circles`, those write them. About so many ranks are `likely` to be asked for.
-  void Reset(std::span<const int32_t> costs, Circles* circles, size_t likely);
+  void Reset(std::span<int32_t> costs);
+  // The same with only the keys of its circle, which it takes. `weigh_all` writes the costs, if need be.
+  void Reset(std::span<int32_t> costs, std::vector<int64_t>& circle, std::function<void()> weigh_all);
 
   size_t size() const { return lists_; }
 
   // Cheapest first, and by number among equals.
   uint32_t operator[](size_t rank) {
-    while (rank >= sorted_.size()) SortFurther();
+    while (rank >= sorted_.size()) SortFurther(3 * sorted_.size());
     asked_ = std::max(asked_, rank + 1);
     return static_cast<uint32_t>(sorted_[rank]);
   }
-  size_t asked() const { return asked_; }
 
   double least_cost() const { return static_cast<double>(sorted_.front() >> 32); }
-  // The groups whose lists have been weighed, which include all that have been ranked.
-  std::span<const uint32_t> groups() const { return groups_; }
+  // How many of the first ranks have been weighed: those of the circle, or all.
+  size_t weighed() const { return weigh_all_ ? sorted_.size() : lists_; }
   // How much more such a list costs than the cheapest.
   double ExcessOf(uint32_t list) const { return costs_[list] - least_cost(); }
   size_t CountCheaperThan(uint32_t list);
@@ -48,28 +45,40 @@ class Ranking {
   double Spacing(const Matrix& centroids);
 
  private:
-  void SortFurther();
-  void SortWithinCircle(size_t wanted);
+  void SortFurther(size_t wanted);
 
   size_t lists_;
   size_t asked_ = 0;
-  std::span<const int32_t> costs_;
-  Circles* circles_ = nullptr;
-  std::vector<uint32_t> all_groups_;
-  std::span<const uint32_t> groups_;
-  int32_t sure_up_to_ = 0;  // Costs.
-  int32_t sorted_up_to_ = 0;
-  std::vector<int64_t> sorted_;  // A cost, and below it the number of its list.
+  std::span<int32_t> costs_;
+  std::function<void()> weigh_all_;  // Empty once all are weighed.
+  std::vector<int64_t> sorted_;      // A cost, and below it the number of its list.
   std::vector<int32_t> minima_;
+  std::vector<uint32_t> gathered_;
+};
+
+// Finds the circles of queries. A few evenly spaced lists, the *scouts*, tell how much a circle's may cost.
+class Circles {
+ public:
+  // The tree has nodes, and `lists` has its leaves.
+  Circles(const StoredTree& tree, const kmeans::Codebook& lists);
+
+  // The keys of each point's circle, in any order.
+  std::vector<std::vector<int64_t>> Around(kmeans::RoughPoints& points,
+                                           const kmeans::RoughPanel& lists) const;
+
+ private:
+  kmeans::Zones zones_;
+  kmeans::Panel scouts_;
+  kmeans::RoughPanel rough_scouts_{scouts_};
 };
 
 // RankLists holds a cost for each list and each of so many rows.
 size_t RowsRankedTogether(size_t lists);
 
-// A quicker way than to weigh every list finely. Landmarks go first.
+// Quicker ways than to weigh every list finely. Circles need the rough panel.
 struct Shortcut {
-  const Landmarks* landmarks = nullptr;
   const kmeans::RoughPanel* rough = nullptr;
+  const Circles* circles = nullptr;
 };
 
 // Calls take(index, points, point, ranking) for each of the rows, with its place on the lattice.

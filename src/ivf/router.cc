@@ -9,9 +9,9 @@
 #include <numeric>
 #include <queue>
 
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "ivf/far_reach.h"
-#include "ivf/ranking.h"
 #include "kernel/score.h"
 #include "kmeans/tree.h"
 
@@ -23,6 +23,7 @@ constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
 constexpr size_t kListsForPromise = 8;
+constexpr size_t kFewestListsForCircles = 8192;
 
 template <typename T>
 double Product(const T* query, const auto* other, uint32_t dims) {
@@ -90,11 +91,9 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
   // Under dot, a long centroid can be the best wherever it lies, so there is no shortcut.
   if (metric != Metric::kDot) {
-    if (LandmarksPay(centroids_.rows, lists.rivals())) {
-      landmarks_.emplace(centroids_, codebook_.frame);
-    } else {
-      rough_.emplace(codebook_.panel);
-    }
+    rough_.emplace(codebook_.panel);
+    if (!lists.tree().nodes().empty() && PaysInMethod("circles", centroids_.rows >= kFewestListsForCircles))
+      circles_.emplace(lists.tree(), codebook_);
     return;
   }
   // Moving the origin adds the same to all of a query's products.
@@ -105,6 +104,7 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
 
 Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
                                    Weighing weighing, const Chooser& choose, size_t room) const {
+  NoteShortcut("circles", circles_ && weighing == kNearZones);
   const double scale = codebook_.frame.scale;
   Ragged<uint32_t> chosen{std::vector<uint32_t>(queries.rows + 1)};
   std::vector<std::vector<uint32_t>> pieces(DivideUp(rows.size(), kGrain));
@@ -135,8 +135,8 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
     };
     RankLists(codebook_.panel, {queries, rows.subspan(begin, end - begin), metric_ != Metric::kL2},
               query_frame_, show,
-              {landmarks_ && weighing == kNearGroups ? &*landmarks_ : nullptr,
-               rough_ && weighing != kAllListsFinely ? &*rough_ : nullptr});
+              {rough_ && weighing != kAllListsFinely ? &*rough_ : nullptr,
+               circles_ && weighing == kNearZones ? &*circles_ : nullptr});
     probes += lists.size();
     shown[begin / kGrain] = count;
     pieces[begin / kGrain] = std::move(lists);
@@ -244,8 +244,8 @@ std::vector<uint32_t> Router::ListsOfStray(const View& view, size_t probed, cons
                                            double missed_share) const {
   constexpr size_t kGroup = kmeans::Panel::kGroup;
   Ranking& ranking = view.ranking;
-  // It weighs more groups for as long as twice the ranks promise clearly more.
-  for (size_t rank = probed; ranking.groups().size() * kGroup < ranking.size();) {
+  // It weighs more lists for as long as twice the ranks promise clearly more.
+  for (size_t rank = probed; ranking.weighed() < ranking.size();) {
     double promised = 0;
     for (const size_t end = std::min(ranking.size(), 2 * rank + kGroup); rank < end; ++rank)
       promised += ProspectOf(view, ranking[rank]).RowsWithin(haul.farness);
@@ -255,12 +255,11 @@ std::vector<uint32_t> Router::ListsOfStray(const View& view, size_t probed, cons
   for (size_t rank = 0; rank < probed; ++rank) is_probed[ranking[rank]] = true;
   std::vector<uint32_t> others;
   std::vector<Prospect> prospects;
-  for (const uint32_t group : ranking.groups()) {
-    for (uint32_t list = group * kGroup; list < std::min(ranking.size(), (group + 1) * kGroup); ++list) {
-      if (is_probed[list]) continue;
-      others.push_back(list);
-      prospects.push_back(ProspectOf(view, list));
-    }
+  for (uint32_t i = 0, weighed = ranking.weighed(); i < weighed; ++i) {
+    const uint32_t list = weighed < ranking.size() ? ranking[i] : i;
+    if (is_probed[list]) continue;
+    others.push_back(list);
+    prospects.push_back(ProspectOf(view, list));
   }
   std::vector<uint32_t> lists = PromisingLists(prospects, haul, missed_share);
   for (uint32_t& list : lists) list = others[list];
@@ -300,7 +299,7 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
   first.lists = ChooseFor(
-      queries, CountUpTo(queries.rows), pool, rule.nprobe() > 0 ? kAllListsFinely : kNearGroups,
+      queries, CountUpTo(queries.rows), pool, rule.nprobe() > 0 ? kAllListsFinely : kNearZones,
       [&](const View& view, auto& lists) {
         // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
         if (rule.nprobe() > 0) {
@@ -334,7 +333,7 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
                                       std::span<const double> floors, const ProbeRule& rule, Pool& pool,
                                       size_t room) const {
   return ChooseFor(
-      queries, Doubtful(first, floors, rule), pool, kNearGroups,
+      queries, Doubtful(first, floors, rule), pool, kNearZones,
       [&](const View& view, auto& lists) {
         const Outlook& outlook = first.outlooks[view.query];
         const double floor = floors[view.query];
@@ -390,7 +389,7 @@ Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_
 
 Ragged<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
   Ragged<Rating> ratings{lists.offsets, std::vector<Rating>(lists.values.size())};
-  ChooseFor(queries, CountUpTo(queries.rows), pool, kNearGroups, [&](const View& view, auto& /*lists*/) {
+  ChooseFor(queries, CountUpTo(queries.rows), pool, kNearZones, [&](const View& view, auto& /*lists*/) {
     Rating* rating = ratings.values.data() + ratings.offsets[view.query];
     for (const uint32_t list : lists[view.query]) {
       *rating++ = {view.PriorityOf(list, view.ranking.CountCheaperThan(list)), view.ExcessOf(list)};

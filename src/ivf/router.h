@@ -23,8 +23,8 @@
 #include "base/pool.h"
 #include "base/ragged.h"
 #include "ivf/ivf.pb.h"
-#include "ivf/landmarks.h"
 #include "ivf/outlook.h"
+#include "ivf/ranking.h"
 #include "kernel/metric.h"
 #include "kmeans/codebook.h"
 
@@ -62,6 +62,7 @@ class Router {
   Router(const Lists& lists, Metric metric, double spread_weight);
 
   const Lists& lists() const { return lists_; }
+  bool has_circles() const { return circles_.has_value(); }
 
   // Both rounds may stop once they have over `room` probes. They then answer only the first queries: at least
   // one that has a list.
@@ -88,7 +89,7 @@ class Router {
 
  private:
   struct View;
-  enum Weighing { kAllListsFinely, kAllLists, kNearGroups };
+  enum Weighing { kAllListsFinely, kAllLists, kNearZones };
   // Appends to `lists` those that the query in view is to probe.
   using Chooser = std::function<void(const View& view, std::vector<uint32_t>& lists)>;
 
@@ -109,8 +110,8 @@ class Router {
   double spread_weight_;
   Matrix centroids_;
   kmeans::Codebook codebook_;
-  std::optional<Landmarks> landmarks_;
   std::optional<kmeans::RoughPanel> rough_;
+  std::optional<Circles> circles_;
   kmeans::Frame query_frame_;
   std::vector<uint32_t> halved_lists_;  // Under dot, those that are ranked as if they lay inside the frame.
   double mean_spread_;

@@ -12,6 +12,7 @@ namespace {
 // A sieve takes longer to enter a list, and about a thousand rows pass it however few it meets.
 constexpr double kFewestSievedRows = 800;
 constexpr double kManyPairs = 40'000;
+constexpr uint32_t kMostUsualLists = 65'536;  // Unless the data is known to repay more.
 
 bool SuitsSieve(uint64_t base_rows, uint32_t lists, double rivals, double fewest_pairs) {
   // Among clear clusters, most of a query's own cluster passes.
@@ -39,8 +40,29 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   constexpr double kFewestRows = 256;
   const auto rows = static_cast<double>(base_rows);
   const double cheapest = std::sqrt(kUsualProbes * rows * queries / (kTrainList + kRouteToList * queries));
-  const double trainable = std::min<double>(2 * std::sqrt(rows), kMostLists);
+  const double trainable = std::min<double>(2 * std::sqrt(rows), kMostUsualLists);
   return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, trainable, rows / kFewestRows})));
+}
+
+uint32_t ListsToSeek(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t lists, double probes) {
+  // Costs, in pairs sieved. Probes grow as the root of the lists. See journal/approx-zones.md.
+  constexpr double kEnterList = 1000;
+  constexpr double kRouteToProbe = 600;
+  constexpr double kTrainList = 3.5e6;
+  // A larger base has a larger fleet, all of which waits for the training and the broadcast.
+  constexpr double kRowsPerWaitingCore = 6e6;
+  // Every worker keeps every centroid, in about 12 bytes a value: 400 MB for 1.5 billion rows of 256 dims.
+  const auto rows = static_cast<double>(base_rows);
+  const double most = std::min<double>(kMostLists, 3.3 * std::sqrt(rows * 256 / std::max(dims, 256U)));
+  const auto cost_of = [&](double count) {
+    return queries * probes * std::sqrt(count / lists) * (rows / count + kEnterList + kRouteToProbe) +
+           count * kTrainList * std::max(1.0, rows / kRowsPerWaitingCore);
+  };
+  // The steps are wide, so that jobs of a like size get the same lists.
+  uint32_t best = lists;
+  while (best + 1 < most && cost_of(1.25 * best) < cost_of(best))
+    best = std::min(std::ceil(1.25 * best), most);
+  return best;
 }
 
 bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t lists, double rivals) {
@@ -76,7 +98,8 @@ double SpilledBreadthFor(double recall) { return 0.35 * std::max(1.0, RelativePr
 uint64_t TrainingRows(uint32_t lists, Effort effort, uint64_t base_rows, uint64_t row_bytes) {
   constexpr uint64_t kFewestRows = 4096;
   // The sample waits in the workers' memory, and only a huge base is sure to have many workers.
-  const uint64_t most_bytes = std::clamp(base_rows * row_bytes / 512, 1024 * kMiB, 3072 * kMiB);
+  const uint64_t most_bytes = std::clamp(base_rows * row_bytes / 512, 1024 * kMiB, 3072 * kMiB) *
+                              DivideUp(std::max(lists, 1U), kMostUsualLists);
   const uint64_t bytes = std::clamp(base_rows * row_bytes / 12, 16 * kMiB, most_bytes);
   return std::min({base_rows, std::max(kFewestRows, effort.rows_per_list * lists), bytes / row_bytes});
 }

@@ -5,8 +5,8 @@
 
 namespace nearjoin::ivf {
 
-// The fleet waits for the training, and every worker gets every centroid.
-inline constexpr uint32_t kMostLists = 65'536;
+// That a user may ask for.
+inline constexpr uint32_t kMostLists = 1 << 20;
 
 // False where an exact join takes no longer than learning how to approximate it.
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
@@ -14,6 +14,9 @@ bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
 // The number of lists that the user `asked` for, cut to what can be trained. If `asked` is 0, the number that
 // is quickest for that many queries.
 uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows);
+
+// The quickest number from `lists` up, once a glance has shown about how many of so many a query `probes`.
+uint32_t ListsToSeek(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t lists, double probes);
 
 // Signs tell too little about shorter vectors, which are also quick to multiply.
 inline constexpr uint32_t kFewestSievedDims = 192;
@@ -33,9 +36,10 @@ double SpilledBreadthFor(double recall);
 // Better lists cost more to make, which pays for an index, since it is used often.
 struct Effort {
   uint64_t rows_per_list;  // To train on.
-  uint32_t choices;        // Lists among which a base row picks the nearest.
+  uint32_t choices;        // Lists among which a base row picks the nearest, or CentroidTree::kSeek.
 };
 inline constexpr Effort kJoinEffort{34, 192};
+inline constexpr Effort kSeekingEffort{kJoinEffort.rows_per_list, UINT32_MAX};
 inline constexpr Effort kIndexEffort{80, 1024};
 
 // How many base rows to train on.

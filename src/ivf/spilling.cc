@@ -16,24 +16,27 @@ constexpr double kParallelPenalty = 2;
 
 }  // namespace
 
-Spiller::Spiller(const Lists& lists, Pool& pool)
-    : normalize_(lists.tree().normalize()), shortlister_(CentroidsOf(lists.tree()), pool) {
-  for (size_t list = 0; list < lists.tree().leaves(); ++list) {
-    const double stretch = shortlister_.panel().StretchOf(list);
-    squares_.push_back(stretch * stretch * shortlister_.centres().SquaredLength(list));
+Spiller::Spiller(const Lists& lists)
+    : normalize_(lists.tree().normalize()),
+      shortlister_(lists.tree()),
+      centroids_(lists.tree().leaves(), lists.tree().dims()) {
+  kmeans::Place({CentroidsOf(lists.tree()), CountUpTo(centroids_.size())}, shortlister_.leaves().frame,
+                centroids_);
+  for (size_t list = 0; list < centroids_.size(); ++list) {
+    const double stretch = shortlister_.leaves().panel.StretchOf(list);
+    squares_.push_back(stretch * stretch * centroids_.SquaredLength(list));
   }
 }
 
 std::pair<uint32_t, uint32_t> Spiller::Choose(const kmeans::Shortlist& nearest) const {
-  const kmeans::Panel& panel = shortlister_.panel();
-  const kmeans::Points& centroids = shortlister_.centres();
+  const kmeans::Panel& panel = shortlister_.leaves().panel;
   const uint32_t first = nearest.entries[0].centre;
   const double least_cost = nearest.entries[0].cost;
   const auto candidates = std::span(nearest.entries).subspan(1, std::min(kCandidates, panel.size() - 1));
   std::array<uint32_t, kCandidates> lists;
   std::ranges::transform(candidates, lists.begin(), &kmeans::Finalists::Entry::centre);
   std::array<int32_t, kCandidates> products;
-  centroids.Products(centroids[first], {lists.data(), candidates.size()}, products.data());
+  centroids_.Products(centroids_[first], {lists.data(), candidates.size()}, products.data());
 
   const double to_first = std::max(1.0, 2 * nearest.least);
   const double halved = std::ldexp(1, -nearest.halvings);

@@ -1,4 +1,4 @@
-// Puts each row in two lists: the nearest of all, and a second one for the queries that the first serves
+// Puts each row in two lists: the one that it seeks, and a second one for the queries that the first serves
 // worst.
 //
 // A query misses a row's list when it lies along the row's offset from that centroid. So the second list is a
@@ -16,7 +16,7 @@
 
 namespace nearjoin::ivf {
 
-// Each row is compared with every centroid, and names its twin's list in 15 bits.
+// A row names its twin's list in 15 bits.
 inline constexpr uint32_t kMostSpilledLists = 1 << 15;
 
 struct ListsOfRows {
@@ -27,7 +27,7 @@ struct ListsOfRows {
 class Spiller {
  public:
   // There are at least two lists.
-  Spiller(const Lists& lists, Pool& pool);
+  explicit Spiller(const Lists& lists);
 
   // The same on every CPU. Equal rows get the same lists.
   ListsOfRows Assign(const Matrix& rows, Pool& pool) const;
@@ -38,6 +38,7 @@ class Spiller {
 
   bool normalize_;
   kmeans::Shortlister shortlister_;
+  kmeans::Points centroids_;
   std::vector<double> squares_;  // Of each centroid's length.
 };
 

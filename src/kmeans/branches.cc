@@ -108,6 +108,7 @@ Branch GrowBranch(const TreeTop& top, uint32_t branch, const PickedRows& rows, u
   *nodes.mutable_nodes() = tree.stored().nodes();
   if (nodes.nodes().empty()) nodes.add_nodes()->add_children(0);
   tree.Refine(rows, choices, pool);
+  nodes.set_is_sought(tree.stored().is_sought());
 
   const Matrix root = CentroidsOf(top.tree()).Slice(branch, 1);
   for (int node = 0; node + 1 < nodes.nodes_size(); ++node)
@@ -171,6 +172,7 @@ StoredTree Graft(const Branches& branches) {
   StoredTree tree;
   tree.set_dims(first.dims());
   tree.set_normalize(first.normalize());
+  tree.set_is_sought(first.is_sought());
   size_t centres = 1;
   for (const Branch& branch : branches) {
     tree.set_leaves(tree.leaves() + branch.tree().leaves());

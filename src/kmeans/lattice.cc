@@ -284,33 +284,34 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Po
 }
 
 HWY_INLINE void CostTiles(const int16_t* centres, std::span<const int32_t> biases, size_t group,
-                          const Points& points, size_t first, const auto& rows, int32_t* costs) {
+                          const Points& points, size_t first, const auto& rows, int32_t* costs,
+                          size_t width) {
   constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
-  const size_t width = biases.size();
   for (size_t within = 0; within < Panel::kGroup; within += 2 * hn::Lanes(Sums())) {
     const size_t centre = group * Panel::kGroup + within;
     const int16_t* packed = centres + (centre - within) * points.stride + 2 * within;
     const int32_t* bias = &biases[centre];
     size_t i = 0;
     for (; i + kTall <= rows.size(); i += kTall)
-      CostTile<kTall>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+      CostTile<kTall>(packed, bias, points, first, rows.begin() + i, costs + within, width);
     for (; i + 4 <= rows.size(); i += 4)
-      CostTile<4>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+      CostTile<4>(packed, bias, points, first, rows.begin() + i, costs + within, width);
     for (; i + 2 <= rows.size(); i += 2)
-      CostTile<2>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
-    if (i < rows.size()) CostTile<1>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+      CostTile<2>(packed, bias, points, first, rows.begin() + i, costs + within, width);
+    if (i < rows.size()) CostTile<1>(packed, bias, points, first, rows.begin() + i, costs + within, width);
   }
 }
 
 void PanelCosts(const int16_t* centres, std::span<const int32_t> biases, const Points& points, size_t first,
                 size_t count, int32_t* costs) {
   for (size_t group = 0; group < biases.size() / Panel::kGroup; ++group)
-    CostTiles(centres, biases, group, points, first, std::views::iota(size_t{0}, count), costs);
+    CostTiles(centres, biases, group, points, first, std::views::iota(size_t{0}, count),
+              costs + group * Panel::kGroup, biases.size());
 }
 
 void CostsOfGroup(const int16_t* centres, std::span<const int32_t> biases, const Points& points,
                   std::span<const uint32_t> some, size_t group, int32_t* costs) {
-  CostTiles(centres, biases, group, points, 0, some, costs);
+  CostTiles(centres, biases, group, points, 0, some, costs, Panel::kGroup);
 }
 
 // Turns a point's costs for the halved centres into those for their own places. All factors are powers of
@@ -469,16 +470,16 @@ void Panel::GroupCosts(const Points& points, std::span<const uint32_t> some, siz
                        int32_t* costs) const {
   HWY_DYNAMIC_DISPATCH(CostsOfGroup)(values_.data(), biases_, points, some, group, costs);
   for (const uint32_t point : some)
-    Finish(points.halvings[point], group * kGroup, (group + 1) * kGroup, costs + point * padded_size());
+    Finish(points.halvings[point], group * kGroup, (group + 1) * kGroup, costs + point * kGroup);
 }
 
 void Panel::Finish(int halvings, size_t begin, size_t end, int32_t* costs) const {
   const size_t filled = std::min(size_, end);
   if (!stretches_.empty()) {
     HWY_DYNAMIC_DISPATCH(StretchCosts)(std::span(stretches_).subspan(begin, filled - begin), &biases_[begin],
-                                       halvings, HalvingsOfCosts(halvings), costs + begin);
+                                       halvings, HalvingsOfCosts(halvings), costs);
   }
-  std::fill(costs + filled, costs + end, std::numeric_limits<int32_t>::max());
+  std::fill(costs + (filled - begin), costs + (end - begin), std::numeric_limits<int32_t>::max());
 }
 
 void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const {

@@ -110,7 +110,7 @@ class Panel {
   // twice as far out as the point and the frame may all cost alike. Padding costs the most.
   void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const;
 
-  // Writes one group of the costs that Costs(points, 0, ...) would, for some of the points.
+  // The same for one group and some of the points, in a row of kGroup costs for each of all the points.
   void GroupCosts(const Points& points, std::span<const uint32_t> some, size_t group, int32_t* costs) const;
 
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
@@ -119,7 +119,7 @@ class Panel {
   void Nearest(const PickedRows& rows, const Frame& frame, std::span<uint32_t> nearest) const;
 
  private:
-  // Stretches and pads a point's costs, for the centres from `begin` to `end`.
+  // Stretches and pads a point's costs, which are for the centres from `begin` to `end`.
   void Finish(int halvings, size_t begin, size_t end, int32_t* costs) const;
 
   size_t size_ = 0;

@@ -75,7 +75,10 @@ void kmeans::SetToMean(const kmeans::PickedRows& rows, std::span<double> centre)
 Ragged<uint32_t> CentroidTree::Link(const kmeans::PickedRows& sample, uint32_t choices, uint32_t first_node,
                                     uint32_t end_node, Pool& pool) {
   std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
-  if (codebooks_.empty()) return GroupRows(sample, leaf_of_row, leaves(), pool);
+  if (codebooks_.empty()) {
+    Assign(sample.matrix, leaf_of_row, pool);
+    return GroupRows(sample, leaf_of_row, leaves(), pool);
+  }
   const kmeans::Codebook all_leaves({centroids(), CountUpTo(leaves())});
   std::vector<uint32_t> fewest_choices(end_node - first_node);
   pool.ParallelFor(fewest_choices.size(), [&](size_t i) {
@@ -107,6 +110,7 @@ void CentroidTree::MoveLeaves(const Matrix& sample, const Ragged<uint32_t>& memb
 }
 
 void CentroidTree::Refine(const kmeans::PickedRows& sample, uint32_t choices, Pool& pool) {
+  if (choices == kSeek) return Loosen(sample, pool);
   std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
   Ragged<uint32_t> members = Link(sample, choices, 0, codebooks_.size(), pool);
   for (int pass = 0; pass < kPasses; ++pass) {
@@ -125,10 +129,10 @@ void CentroidTree::Loosen(const kmeans::PickedRows& sample, Pool& pool) {
   std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
   Descend(sample.matrix, {leaf_of_row}, pool);
   Ragged<uint32_t> members = GroupRows(sample, leaf_of_row, leaves(), pool);
-  std::unique_ptr<kmeans::Shortlister> shortlister;
+  stored_->set_is_sought(true);
+  PackNodes(pool);
   for (int pass = 0; pass < kLooseningPasses; ++pass) {
-    shortlister = std::make_unique<kmeans::Shortlister>(centroids(), pool, shortlister.get());
-    shortlister->Show(sample, pool, [&](size_t index, const kmeans::Shortlist& nearest) {
+    seeker_->Show(sample, pool, [&](size_t index, const kmeans::Shortlist& nearest) {
       uint32_t& own = leaf_of_row[sample.rows[index]];
       const double least = nearest.least - nearest.entries[0].cost;
       std::pair best(std::numeric_limits<double>::infinity(), own);
@@ -140,8 +144,8 @@ void CentroidTree::Loosen(const kmeans::PickedRows& sample, Pool& pool) {
     });
     members = GroupRows(sample, leaf_of_row, leaves(), pool);
     MoveLeaves(sample.matrix, members, pool);
+    PackNodes(pool);
   }
-  PackNodes(pool);
 }
 
 }  // namespace nearjoin

@@ -59,22 +59,20 @@ Bytes RoundCentres(const Panel& panel) {
   return bytes;
 }
 
-// Also writes the cost below which each point's are too blurred.
-Bytes RoundPoints(const Points& points, RoughPanel::Blur blur, std::span<int32_t> least_clear) {
+Bytes RoundPoints(const Points& points, size_t count) {
   // In steps times the point's length. The blur's standard deviation is a third of that.
   constexpr double kClearDistance = 24;
   Bytes bytes{RoundUp(points.dims, Tiles::kDepth)};
-  bytes.values.resize(RoundUp(least_clear.size(), kGroup) * bytes.stride);
-  bytes.steps.resize(least_clear.size());
-  for (size_t point = 0; point < least_clear.size(); ++point) {
+  bytes.values.resize((count + kGroup) * bytes.stride);
+  bytes.steps.resize(count);
+  bytes.sums.resize(count);
+  for (size_t point = 0; point < count; ++point) {
     const float step = bytes.steps[point] =
         Round({points[point], points.stride}, kZero - 1, kZero, &bytes.values[point * bytes.stride]);
-    least_clear[point] = INT32_MIN;
-    if (blur == RoughPanel::kAnyBlur) continue;
     const double square = points.SquaredLength(point);
-    least_clear[point] = points.halvings[point] > 0
-                             ? INT32_MAX
-                             : static_cast<int32_t>(kClearDistance * step * std::sqrt(square) - square / 2);
+    bytes.sums[point] = points.halvings[point] > 0
+                            ? INT32_MAX
+                            : static_cast<int32_t>(kClearDistance * step * std::sqrt(square) - square / 2);
   }
   return bytes;
 }
@@ -91,152 +89,203 @@ HWY_INLINE hn::Vec<Ints> AddProducts(hn::Vec<Ints> sums, hn::Vec<Ints> point,
 #endif
 }
 
-// As Tiles::Multiply, for at least `count` points.
-HWY_INLINE void Multiply(const int8_t* points, size_t count, const int8_t* centres, size_t stride,
-                         int32_t* out) {
-  constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
+// As Tiles::Multiply, for kTall of the points. It fetches half as many bytes as a group has from `later`.
+template <size_t kTall>
+HWY_INLINE void Multiply(const int8_t* const* points, const int8_t* centres, size_t stride,
+                         const int8_t* later, int32_t* out) {
   const Ints d;
   const hn::Repartition<int8_t, Ints> bytes;
   const size_t lanes = hn::Lanes(d);
-  for (size_t first = 0; first < count; first += kTall) {
-    for (size_t place = 0; place < kGroup; place += 2 * lanes) {
-      hn::Vec<Ints> sums[kTall][2];
-      for (auto& two : sums) two[0] = two[1] = hn::Zero(d);
-      for (size_t dim = 0; dim < stride; dim += 4) {
-        const auto left = hn::Load(bytes, centres + dim * kGroup + 4 * place);
-        const auto right = hn::Load(bytes, centres + dim * kGroup + 4 * (place + lanes));
+  for (size_t place = 0; place < kGroup; place += 2 * lanes) {
+    hn::Vec<Ints> sums[kTall][2];
+    for (auto& two : sums) two[0] = two[1] = hn::Zero(d);
+    for (size_t dim = 0; dim < stride; dim += 4) {
+      __builtin_prefetch(later + dim * kGroup / 2, 0, 2);
+      const auto left = hn::Load(bytes, centres + dim * kGroup + 4 * place);
+      const auto right = hn::Load(bytes, centres + dim * kGroup + 4 * (place + lanes));
 #pragma unroll
-        for (size_t i = 0; i < kTall; ++i) {
-          int32_t four = 0;
-          std::memcpy(&four, points + (first + i) * stride + dim, sizeof four);
-          sums[i][0] = AddProducts(sums[i][0], hn::Set(d, four), left);
-          sums[i][1] = AddProducts(sums[i][1], hn::Set(d, four), right);
-        }
+      for (size_t i = 0; i < kTall; ++i) {
+        int32_t four = 0;
+        std::memcpy(&four, points[i] + dim, sizeof four);
+        sums[i][0] = AddProducts(sums[i][0], hn::Set(d, four), left);
+        sums[i][1] = AddProducts(sums[i][1], hn::Set(d, four), right);
       }
-#pragma unroll
-      for (size_t i = 0; i < 2 * kTall; ++i)
-        hn::Store(sums[i / 2][i % 2], d, out + (first + i / 2) * kGroup + place + i % 2 * lanes);
     }
+#pragma unroll
+    for (size_t i = 0; i < 2 * kTall; ++i)
+      hn::Store(sums[i / 2][i % 2], d, out + i / 2 * kGroup + place + i % 2 * lanes);
   }
 }
 
-// Calls take(point, centre, costs) for a vector of centres at a time, in order. Padding costs infinity.
-HWY_INLINE void ForEachCost(const Bytes& points, const Bytes& centres, std::span<const int32_t> biases,
-                            const auto& take) {
-  const Floats d;
-  const size_t count = points.steps.size();
-  const size_t stride = points.stride;
-  const float* const point_steps = points.steps.data();
-  const Tiles tiles(/*wanted=*/HWY_TARGET <= HWY_AVX3_SPR);
-  alignas(64) std::array<int32_t, kGroup * kGroup> sums;
-  alignas(64) std::array<float, kGroup> group_biases;
-  for (size_t start = 0; start < biases.size(); start += kGroup) {
-    group_biases.fill(std::numeric_limits<float>::infinity());
-    std::copy_n(&biases[start], std::min(kGroup, biases.size() - start), group_biases.begin());
-    for (size_t first = 0; first < count; first += kGroup) {
-      const size_t some = std::min(kGroup, count - first);
-      if (tiles.are_ready()) {
-        Tiles::Multiply(&points.values[first * stride], &centres.values[start * stride], stride, sums.data());
-      } else {
-        Multiply(&points.values[first * stride], some, &centres.values[start * stride], stride, sums.data());
-      }
-      for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
-        const auto of_zero = hn::Load(Ints(), &centres.sums[start + place]);
-        const auto steps = hn::Load(d, &centres.steps[start + place]);
-        const auto bias = hn::Load(d, &group_biases[place]);
-#pragma unroll 4
-        for (size_t i = 0; i < some; ++i) {
-          const auto sum = hn::ConvertTo(d, hn::Sub(hn::Load(Ints(), &sums[i * kGroup + place]), of_zero));
-          take(first + i, start + place,
-               hn::Sub(bias, hn::Mul(hn::Mul(sum, steps), hn::Set(d, point_steps[first + i]))));
-        }
-      }
-    }
-  }
-}
+// Multiplies up to a group's worth of points with one group of centres.
+class Multiplier {
+ public:
+  Multiplier(const Bytes& points, bool are_many)
+      : points_(points),
+        tiles_(/*wanted=*/are_many && HWY_TARGET <= HWY_AVX3_SPR),
+        gathered_(tiles_.are_ready() ? kGroup * points.stride : 0) {}
 
-// No true cost is beyond these bounds.
-HWY_INLINE hn::Vec<Ints> WholeCosts(hn::Vec<Floats> costs) {
+  // Returns a row of sums for each point. It fetches the `next` group meanwhile, if there is one.
+  HWY_INLINE int32_t* Sums(std::span<const uint32_t> some, const int8_t* centres, const int8_t* next) {
+    constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
+    const size_t stride = points_.stride;
+    std::array<const int8_t*, kGroup> rows;
+    for (size_t i = 0; i < RoundUp(some.size(), 4); ++i)
+      rows[i] = &points_.values[some[std::min(i, some.size() - 1)] * stride];
+    if (tiles_.are_ready()) {
+      const bool are_adjacent = some.back() - some[0] < some.size();
+      for (size_t i = 0; !are_adjacent && i < some.size(); ++i)
+        std::memcpy(&gathered_[i * stride], rows[i], stride);
+      Tiles::Multiply(are_adjacent ? rows[0] : gathered_.data(), centres, stride, sums_.data());
+      return sums_.data();
+    }
+    size_t i = 0;
+    const auto later = [&] {
+      return next != nullptr && i <= kTall ? next + i / kTall * stride * kGroup / 2 : centres;
+    };
+    for (; i + kTall < some.size() + 4; i += kTall)
+      Multiply<kTall>(&rows[i], centres, stride, later(), &sums_[i * kGroup]);
+    if (i < some.size()) Multiply<4>(&rows[i], centres, stride, later(), &sums_[i * kGroup]);
+    return sums_.data();
+  }
+
+ private:
+  alignas(64) std::array<int32_t, kGroup * kGroup> sums_;
+  const Bytes& points_;
+  const Tiles tiles_;
+  hwy::AlignedVector<int8_t> gathered_;
+};
+
+// Turns a point's sums for the group that begins at `start` into costs. False if they are too blurred.
+HWY_INLINE bool ToCosts(const Bytes& points, size_t point, const Bytes& centres, size_t start,
+                        const float* biases, int32_t* sums) {
+  // No true cost is beyond this.
   constexpr float kMost = 0x1.fffp30F;
-  return hn::ConvertInRangeTo(Ints(), hn::Clamp(costs, hn::Set(Floats(), -kMost), hn::Set(Floats(), kMost)));
-}
-
-void RoughCosts(const Panel& fine, const Bytes& centres, RoughPanel::Blur blur, const Points& points,
-                size_t count, int32_t* costs) {
-  const size_t width = fine.padded_size();
-  std::vector<int32_t> least_clear(count);
-  std::vector<std::pair<uint32_t, uint32_t>> blurred;  // Groups and points.
-  ForEachCost(RoundPoints(points, blur, least_clear), centres, fine.biases(),
-              [&, least = least_clear.data()](size_t point, size_t centre, hn::Vec<Floats> some) HWY_ATTR {
-                const Ints d;
-                const auto whole = WholeCosts(some);
-                hn::StoreU(whole, d, costs + point * width + centre);
-                if (!hn::AllFalse(d, hn::Lt(whole, hn::Set(d, least[point])))) [[unlikely]]
-                  blurred.emplace_back(centre / kGroup, point);
-              });
-  for (size_t point = 0; point < count; ++point)
-    std::fill(costs + point * width + fine.size(), costs + (point + 1) * width, INT32_MAX);
-  std::vector<uint32_t> some;
-  for (size_t i = 0; i < blurred.size(); ++i) {
-    const auto [group, point] = blurred[i];
-    if (std::ranges::find(some, point) == some.end()) some.push_back(point);
-    if (i + 1 < blurred.size() && blurred[i + 1].first == group) continue;
-    fine.GroupCosts(points, some, group, costs);
-    some.clear();
-  }
-}
-
-// Returns the points whose nearest centre is too blurred.
-std::vector<uint32_t> RoughFinalists(const Panel& fine, const Bytes& centres, RoughPanel::Blur blur,
-                                     const Points& points, std::span<Finalists> finalists) {
   const Floats d;
-  std::vector<int32_t> least_clear(finalists.size());
-  hwy::AlignedVector<float> costs(finalists.size() * kGroup, std::numeric_limits<float>::infinity());
-  ForEachCost(RoundPoints(points, blur, least_clear), centres, fine.biases(),
-              [=, all = costs.data()](size_t point, size_t centre, hn::Vec<Floats> some) HWY_ATTR {
-                float* least = all + point * kGroup + centre % kGroup;
-                const auto cheaper = hn::Lt(some, hn::Load(d, least));
-                hn::BlendedStore(some, cheaper, d, least);
-                hn::BlendedStore(hn::Set(Ints(), centre / kGroup), hn::RebindMask(Ints(), cheaper), Ints(),
-                                 &finalists[point].groups[centre % kGroup]);
-              });
-  std::vector<uint32_t> blurred;
-  for (size_t point = 0; point < finalists.size(); ++point) {
-    for (size_t place = 0; place < kGroup; place += hn::Lanes(d))
-      hn::Store(WholeCosts(hn::Load(d, &costs[point * kGroup + place])), Ints(),
-                &finalists[point].costs[place]);
-    if (std::ranges::count_if(finalists[point].costs,
-                              [&](int32_t cost) { return cost < least_clear[point]; }) > 0)
-      blurred.push_back(point);
+  auto least = hn::Set(Ints(), INT32_MAX);
+  for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
+    const auto sum = hn::Sub(hn::Load(Ints(), sums + place), hn::Load(Ints(), &centres.sums[start + place]));
+    const auto product = hn::Mul(hn::Mul(hn::ConvertTo(d, sum), hn::Load(d, &centres.steps[start + place])),
+                                 hn::Set(d, points.steps[point]));
+    const auto costs = hn::ConvertInRangeTo(Ints(), hn::Clamp(hn::Sub(hn::Load(d, biases + place), product),
+                                                              hn::Set(d, -kMost), hn::Set(d, kMost)));
+    hn::Store(costs, Ints(), sums + place);
+    least = hn::Min(least, costs);
   }
-  return blurred;
+  return hn::AllFalse(Ints(), hn::Lt(least, hn::Set(Ints(), points.sums[point])));
 }
 
-void FineFinalists(const Panel& fine, const Points& points, std::span<const uint32_t> some,
-                   std::span<Finalists> finalists) {
-  Points few(8, points.dims);
-  const auto costs = hwy::AllocateAligned<int32_t>(few.size() * fine.padded_size());
-  for (size_t first = 0; first < some.size(); first += few.size()) {
-    const size_t count = std::min(few.size(), some.size() - first);
-    for (size_t i = 0; i < count; ++i) {
-      std::copy_n(points[some[first + i]], points.stride, few[i]);
-      few.halvings[i] = points.halvings[some[first + i]];
-    }
-    fine.Costs(few, 0, count, costs.get());
-    const int32_t* next = costs.get();
-    for (const uint32_t point : some.subspan(first, count)) {
-      Finalists best{};
-      best.costs.fill(INT32_MAX);
-      for (size_t group = 0; group < fine.padded_size() / kGroup; ++group) {
-        for (size_t place = 0; place < kGroup; place += hn::Lanes(Ints()), next += hn::Lanes(Ints())) {
-          const auto cheaper = hn::Lt(hn::Load(Ints(), next), hn::Load(Ints(), &best.costs[place]));
-          hn::BlendedStore(hn::Load(Ints(), next), cheaper, Ints(), &best.costs[place]);
-          hn::BlendedStore(hn::Set(Ints(), group), cheaper, Ints(), &best.groups[place]);
+// Calls take(point, group, costs) for each point of each visit.
+HWY_INLINE void Weigh(const Panel& fine, const Bytes& centres, RoughPoints& points,
+                      std::span<const Visit> visits, const auto& take) {
+  const bool is_rough = !centres.values.empty();
+  if (is_rough && points.bytes.values.empty()) points.bytes = RoundPoints(points.fine, points.all.size());
+  Multiplier multiplier(points.bytes,
+                        is_rough && !visits.empty() && visits[visits.size() / 2].points.size() > 1);
+  alignas(64) std::array<float, kGroup> biases;
+  std::vector<uint32_t> blurred;
+  for (size_t visit = 0; visit < visits.size(); ++visit) {
+    const auto& [group, visitors] = visits[visit];
+    const int8_t* next = centres.values.data() +
+                         visits[std::min(visit + 1, visits.size() - 1)].group * kGroup * centres.stride;
+    const size_t start = group * kGroup;
+    const size_t filled = std::min(kGroup, fine.size() - start);
+    biases.fill(std::numeric_limits<float>::infinity());
+    std::copy_n(&fine.biases()[start], filled, biases.begin());
+    blurred.clear();
+    for (size_t first = 0; is_rough && first < visitors.size(); first += kGroup) {
+      const auto some = visitors.subspan(first, std::min(kGroup, visitors.size() - first));
+      int32_t* costs =
+          multiplier.Sums(some, &centres.values[start * centres.stride], first == 0 ? next : nullptr);
+      for (const uint32_t point : some) {
+        if (ToCosts(points.bytes, point, centres, start, biases.data(), costs)) [[likely]] {
+          if (filled < kGroup) std::fill(costs + filled, costs + kGroup, INT32_MAX);
+          take(point, group, costs);
+        } else {
+          blurred.push_back(point);
         }
+        costs += kGroup;
       }
-      finalists[point] = best;
     }
+    const std::span<const uint32_t> left = is_rough ? blurred : visitors;
+    if (!left.empty()) fine.GroupCosts(points.fine, left, group, points.fine_costs.data());
+    for (const uint32_t point : left) take(point, group, &points.fine_costs[point * kGroup]);
   }
+}
+
+void WriteCosts(const Panel& fine, const Bytes& centres, RoughPoints& points, std::span<const Visit> visits,
+                int32_t* all) {
+  Weigh(fine, centres, points, visits,
+        [=, width = fine.padded_size()](size_t point, size_t group, const int32_t* costs)
+            HWY_ATTR { std::memcpy(all + point * width + group * kGroup, costs, kGroup * sizeof *costs); });
+}
+
+void AdmitCosts(const Panel& fine, const Bytes& centres, RoughPoints& points, std::span<const Visit> visits,
+                std::span<Finalists> finalists) {
+  for (Finalists& best : finalists) {
+    best.costs.fill(INT32_MAX);
+    best.groups.fill(0);
+  }
+  Weigh(fine, centres, points, visits, [=](size_t point, size_t group, const int32_t* costs) HWY_ATTR {
+    const Ints d;
+    Finalists& best = finalists[point];
+    for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
+      const auto some = hn::Load(d, costs + place);
+      const auto least = hn::Load(d, &best.costs[place]);
+      hn::Store(hn::Min(some, least), d, &best.costs[place]);
+      hn::Store(hn::IfThenElse(hn::Lt(some, least), hn::Set(d, group), hn::Load(d, &best.groups[place])), d,
+                &best.groups[place]);
+    }
+  });
+}
+
+void CollectCosts(const Panel& fine, const Bytes& centres, RoughPoints& points, std::span<const Visit> visits,
+                  std::span<const int32_t> highest, std::span<std::vector<int64_t>> keys) {
+  // Hits wait here, so that finding them takes no branch.
+  constexpr size_t kRoom = 512;
+  std::array<int32_t, kRoom + kGroup> hit_costs;
+  std::array<int32_t, kRoom + kGroup> hit_centres;
+  std::array<int32_t, kRoom + kGroup> hit_points;
+  size_t hits = 0;
+  const auto hand_out = [&] {
+    for (size_t hit = 0; hit < hits; ++hit)
+      keys[hit_points[hit]].push_back(int64_t{hit_costs[hit]} << 32 | hit_centres[hit]);
+    hits = 0;
+  };
+  Weigh(fine, centres, points, visits, [&](size_t point, size_t group, const int32_t* costs) HWY_ATTR {
+    const Ints d;
+    for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
+      const auto some = hn::Load(d, costs + place);
+      const auto chosen = hn::Le(some, hn::Set(d, highest[point]));
+      hn::StoreU(hn::Compress(some, chosen), d, &hit_costs[hits]);
+      hn::StoreU(hn::Compress(hn::Iota(d, group * kGroup + place), chosen), d, &hit_centres[hits]);
+      hn::StoreU(hn::Set(d, point), d, &hit_points[hits]);
+      hits += hn::CountTrue(d, chosen);
+    }
+    if (hits >= kRoom) hand_out();
+  });
+  hand_out();
+}
+
+uint32_t FirstOf(const Finalists& finalists) {
+  int64_t first = INT64_MAX;
+  for (uint32_t place = 0; place < kGroup; ++place)
+    first = std::min(first, int64_t{finalists.costs[place]} << 32 | finalists.CentreAt(place));
+  return static_cast<uint32_t>(first);
+}
+
+uint32_t CheapestOf(const Finalists& finalists, size_t count, int32_t highest) {
+  const Ints d;
+  uint32_t places = 0;
+  for (size_t place = 0; place < kGroup; place += hn::Lanes(d)) {
+    const auto own = hn::Load(d, &finalists.costs[place]);
+    auto ranks = hn::Zero(d);
+    for (const int32_t cost : finalists.costs)
+      ranks = hn::Sub(ranks, hn::VecFromMask(d, hn::Lt(hn::Set(d, cost), own)));
+    const auto chosen = hn::And(hn::Lt(ranks, hn::Set(d, count)), hn::Le(own, hn::Set(d, highest)));
+    places |= static_cast<uint32_t>(hn::BitsFromMask(d, chosen)) << place;
+  }
+  return places;
 }
 
 }  // namespace nearjoin::kmeans::HWY_NAMESPACE
@@ -246,33 +295,60 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kmeans {
 
 HWY_EXPORT(RoundCentres);
-HWY_EXPORT(RoughCosts);
-HWY_EXPORT(RoughFinalists);
-HWY_EXPORT(FineFinalists);
+HWY_EXPORT(WriteCosts);
+HWY_EXPORT(AdmitCosts);
+HWY_EXPORT(CollectCosts);
+HWY_EXPORT(FirstOf);
+HWY_EXPORT(CheapestOf);
 
 std::array<Finalists::Entry, Panel::kGroup> Finalists::Sorted() const {
   std::array<int64_t, Panel::kGroup> keys;
   for (size_t place = 0; place < keys.size(); ++place)
-    keys[place] = int64_t{costs[place]} << 32 | (groups[place] * Panel::kGroup + place);
+    keys[place] = int64_t{costs[place]} << 32 | CentreAt(place);
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
   return std::bit_cast<std::array<Entry, Panel::kGroup>>(keys);
 }
 
-RoughPanel::RoughPanel(const Panel& fine, Blur blur) : fine_(fine), blur_(blur) {
-  if (blur == kAnyBlur || (Suits(fine.size(), fine.dims()) && !fine.HasStretches()))
+uint32_t Finalists::First() const { return HWY_DYNAMIC_DISPATCH(FirstOf)(*this); }
+
+uint32_t Finalists::Cheapest(size_t count, int32_t highest) const {
+  return HWY_DYNAMIC_DISPATCH(CheapestOf)(*this, count, highest);
+}
+
+std::vector<Visit> VisitsOf(const Ragged<uint32_t>& points_by_group) {
+  std::vector<Visit> visits;
+  for (size_t group = 0; group < points_by_group.size(); ++group) {
+    if (!points_by_group[group].empty()) visits.push_back({group, points_by_group[group]});
+  }
+  return visits;
+}
+
+RoughPoints::RoughPoints(const Points& points, size_t count)
+    : fine(points), all(CountUpTo(count)), fine_costs(count * Panel::kGroup) {}
+
+std::vector<Visit> RoughPoints::ToAll(const Panel& panel) const {
+  std::vector<Visit> visits(panel.padded_size() / Panel::kGroup);
+  for (size_t group = 0; group < visits.size(); ++group) visits[group] = {group, all};
+  return visits;
+}
+
+RoughPanel::RoughPanel(const Panel& fine) : fine_(fine) {
+  if (Suits(fine.size(), fine.dims()) && !fine.HasStretches())
     centres_ = HWY_DYNAMIC_DISPATCH(RoundCentres)(fine);
 }
 
-void RoughPanel::Costs(const Points& points, size_t count, int32_t* costs) const {
-  if (centres_.values.empty()) return fine_.Costs(points, 0, count, costs);
-  HWY_DYNAMIC_DISPATCH(RoughCosts)(fine_, centres_, blur_, points, count, costs);
+void RoughPanel::Costs(RoughPoints& points, std::span<const Visit> visits, int32_t* costs) const {
+  HWY_DYNAMIC_DISPATCH(WriteCosts)(fine_, centres_, points, visits, costs);
 }
 
-void RoughPanel::FindFinalists(const Points& points, std::span<Finalists> finalists) const {
-  const std::vector<uint32_t> left = centres_.values.empty() ? CountUpTo(finalists.size())
-                                                             : HWY_DYNAMIC_DISPATCH(RoughFinalists)(
-                                                                   fine_, centres_, blur_, points, finalists);
-  if (!left.empty()) HWY_DYNAMIC_DISPATCH(FineFinalists)(fine_, points, left, finalists);
+void RoughPanel::FindFinalists(RoughPoints& points, std::span<const Visit> visits,
+                               std::span<Finalists> finalists) const {
+  HWY_DYNAMIC_DISPATCH(AdmitCosts)(fine_, centres_, points, visits, finalists);
+}
+
+void RoughPanel::Collect(RoughPoints& points, std::span<const Visit> visits, std::span<const int32_t> highest,
+                         std::span<std::vector<int64_t>> keys) const {
+  HWY_DYNAMIC_DISPATCH(CollectCosts)(fine_, centres_, points, visits, highest, keys);
 }
 
 }  // namespace nearjoin::kmeans

@@ -1,52 +1,49 @@
-// Finds each row's few nearest centres, or nearly so, and the same ones on every CPU.
+// Finds each row's few nearest leaves of a tree, or nearly so. They are the same on every CPU, and never
+// depend on the other rows of a call.
 //
-// Where many long centres differ mostly along a few axes, a row meets only their *shadows* on those axes.
-// The nearest shadows are then measured in full.
+// Among many leaves, a row weighs only those of its nearest zones. Among many zones, it weighs only those of
+// its nearest branches.
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <memory>
 #include <span>
+#include <vector>
 
 #include "base/pool.h"
 #include "kmeans/codebook.h"
-#include "kmeans/rough_panel.h"
+#include "kmeans/zones.h"
 
 namespace nearjoin::kmeans {
 
 struct Shortlist {
   static constexpr size_t kLength = 12;
 
-  double least = 0;  // Half the squared distance to the first. It is halved as the costs are.
-  int halvings = 0;  // Of the costs.
-  std::array<Finalists::Entry, kLength> entries;  // Cheapest first. Padding comes last.
+  std::array<Finalists::Entry, kLength> entries;  // Nearest first. Padding comes last.
+  double least;                                   // Half the squared distance to the first, as a cost.
+  int halvings;                                   // Of the costs.
 };
 
 class Shortlister {
  public:
-  // If the centres have moved a little since `earlier`, its axes serve again.
-  Shortlister(const Matrix& centres, Pool& pool, const Shortlister* earlier = nullptr);
-  ~Shortlister();
+  explicit Shortlister(const StoredTree& tree);
 
-  const Panel& panel() const { return codebook_.panel; }
-  const Points& centres() const { return centres_; }
-  bool has_shadows() const { return shadows_ != nullptr; }
+  const Codebook& leaves() const { return codebook_; }
+  size_t levels_of_zones() const { return levels_.size(); }
 
   // Calls take(index, shortlist) for each of the rows.
   void Show(const PickedRows& rows, Pool& pool,
             const std::function<void(size_t, const Shortlist&)>& take) const;
+  // Writes the first of each row's shortlist.
+  void Nearest(const PickedRows& rows, std::span<uint32_t> nearest, Pool& pool) const;
 
  private:
-  struct Shadows;
-
-  // Returns the points that shadows do not serve.
-  std::vector<uint32_t> FindByShadows(const Points& points, std::span<Shortlist> shortlists) const;
-  void Describe(const Points& points, size_t point, Shortlist& shortlist) const;
+  using Taker = std::function<void(size_t first, const Points&, std::span<const Finalists>)>;
+  void Find(const PickedRows& rows, Pool& pool, const Taker& take) const;
 
   Codebook codebook_;
   RoughPanel rough_{codebook_.panel};
-  Points centres_;
-  std::unique_ptr<const Shadows> shadows_;
+  std::deque<Zones> levels_;  // From the top down.
 };
 
 }  // namespace nearjoin::kmeans

@@ -4,6 +4,9 @@
 #include <numeric>
 #include <utility>
 
+#include "base/choices.h"
+#include "kmeans/shortlister.h"
+
 namespace nearjoin {
 
 CentroidTree::CentroidTree(std::shared_ptr<StoredTree> stored, uint64_t packed_bytes, Pool& pool)
@@ -22,6 +25,12 @@ bool CentroidTree::HasOnlyLeaves(const StoredTree::Node& node) const {
 }
 
 void CentroidTree::PackNodes(Pool& pool) {
+  if (stored_->is_sought()) {
+    codebooks_.clear();
+    seeker_ = nullptr;
+    seeker_ = std::make_shared<const kmeans::Shortlister>(*stored_);
+    return;
+  }
   size_t first_packed = codebooks_.size();
   for (uint64_t bytes = 0; first_packed > 0; --first_packed) {
     bytes += RoundUp(ChildrenOf(first_packed - 1).size(), kmeans::Panel::kGroup) * stored_->dims() *
@@ -36,7 +45,9 @@ void CentroidTree::PackNodes(Pool& pool) {
 }
 
 void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const {
-  Descend(rows, {leaf_of_row}, pool);
+  if (!seeker_) return Descend(rows, {leaf_of_row}, pool);
+  NoteShortcut("seeking");
+  seeker_->Nearest({rows, CountUpTo(rows.rows), stored_->normalize()}, leaf_of_row, pool);
 }
 
 void CentroidTree::Descend(const Matrix& rows, const Descent& descent, Pool& pool) const {

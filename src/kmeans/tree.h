@@ -26,12 +26,15 @@ inline Matrix CentresOf(const StoredTree& tree) {
 inline Matrix CentroidsOf(const StoredTree& tree) { return CentresOf(tree).Slice(0, tree.leaves()); }
 
 namespace kmeans {
+class Shortlister;
 void SetToMean(const PickedRows& rows, std::span<double> centre);
-}
+}  // namespace kmeans
 
 class CentroidTree {
  public:
   static constexpr uint32_t kMostChildren = 128;  // Of a node, before Refine.
+  // As the `choices` of Refine: rows seek their leaves through zones, and no longer descend.
+  static constexpr uint32_t kSeek = UINT32_MAX;
 
   // From 1 to `leaves` leaves, each with a like share of the sample's distinct rows; 16 to 32 rows a leaf
   // are enough. Neighbours get adjacent numbers.
@@ -54,9 +57,6 @@ class CentroidTree {
   Ragged<uint32_t> Link(const kmeans::PickedRows& sample, uint32_t choices, uint32_t first_node,
                         uint32_t end_node, Pool& pool);
 
-  // Moves the leaves to suit rows that take the nearest of them all. Assign then finds that less often.
-  void Loosen(const kmeans::PickedRows& sample, Pool& pool);
-
   // Rounds the centres to float32, which halves their size. The tree cannot be refined afterwards.
   void Narrow(Pool& pool);
 
@@ -71,7 +71,7 @@ class CentroidTree {
   // One for each leaf, in float64 unless the tree was narrowed.
   Matrix centroids() const { return CentroidsOf(*stored_); }
 
-  // Writes the leaf of each row, found by descending the tree. Equal rows get the same leaf.
+  // Writes the leaf of each row, which it seeks or descends to. Equal rows get the same leaf.
   void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
 
  private:
@@ -86,6 +86,7 @@ class CentroidTree {
     return {CentresOf(*stored_), stored_->nodes(node).children()};
   }
   void MoveLeaves(const Matrix& sample, const Ragged<uint32_t>& members, Pool& pool);
+  void Loosen(const kmeans::PickedRows& sample, Pool& pool);
   void PackNodes(Pool& pool);
   void Descend(const Matrix& rows, const Descent& descent, Pool& pool) const;
   void Descend(uint32_t centre, const kmeans::PickedRows& rows, const Descent& descent) const;
@@ -93,6 +94,7 @@ class CentroidTree {
   std::shared_ptr<StoredTree> stored_;
   uint64_t packed_bytes_;
   std::vector<kmeans::Codebook> codebooks_;  // By node. One that is not kept packed has only its frame.
+  std::shared_ptr<const kmeans::Shortlister> seeker_;  // In their place, if the leaves are sought.
 };
 
 // How many children the root of a tree with so many leaves has, at most.

@@ -115,6 +115,11 @@ bool MaySieve(const Plan& plan) {
 
 bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rivals=*/ListsOf(plan)); }
 
+// An index's rows have descended. Only a descent parts rows that the lattice cannot, as --nprobe needs.
+bool Seeks(const Plan& plan) {
+  return plan.has_approx() && !plan.approx().has_index() && Supports(Shortcut::kSieve, plan.spec());
+}
+
 bool HasTightThreshold(const Plan& plan, const Lists& lists) {
   constexpr double kShareOfSpread = 0.4;  // A cosine of about 0.87, among text embeddings.
   const Metric metric = MetricOf(plan.spec());

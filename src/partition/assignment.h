@@ -32,6 +32,8 @@ inline Twin TwinOfKey(uint64_t key) {
 // What the sizes and options allow, which is all that the planner knows.
 bool MaySieve(const Plan& plan);
 bool MaySpill(const Plan& plan);
+// Whether the job trains lists that rows seek, in place of descending the tree. The queries have no say.
+bool Seeks(const Plan& plan);
 // Whether matches must lie much nearer than a list's rows do to its centroid. They are then often too rare to
 // measure a recall on, and the join runs exactly. Stripes that sieve could then prune nothing.
 bool HasTightThreshold(const Plan& plan, const Lists& lists);

@@ -6,6 +6,7 @@
 #include "base/arithmetic.h"
 #include "exchange/keys.h"
 #include "ivf/lists.h"
+#include "partition/assignment.h"
 #include "partition/ids.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -135,7 +136,7 @@ uint64_t AllRuns(const Plan& plan) {
 }  // namespace
 
 ivf::Effort TrainingEffort(const Plan& plan) {
-  return plan.has_index() ? ivf::kIndexEffort : ivf::kJoinEffort;
+  return plan.has_index() ? ivf::kIndexEffort : Seeks(plan) ? ivf::kSeekingEffort : ivf::kJoinEffort;
 }
 
 bool MayExcludeSelf(const Plan& plan) { return plan.spec().exclude_self() || plan.has_index(); }

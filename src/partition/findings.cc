@@ -32,7 +32,7 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     more.tree = std::make_shared<const CentroidTree>(
         std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
     if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
-      more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
+      more.spiller = std::make_shared<const ivf::Spiller>(lists);
     if (RoutesAhead(plan) && lists.spreads_size() > 1)
       more.likely_router = std::make_shared<const ivf::Router>(lists, MetricOf(plan.spec()), 0);
   } else if (kind == Step::SHARE_SAMPLE) {

@@ -7,7 +7,6 @@
 #include "exchange/keys.h"
 #include "ivf/lists.h"
 #include "ivf/ranking.h"
-#include "partition/assignment.h"
 #include "partition/base_sample.h"
 #include "partition/training_steps.h"
 #include "plan/spec.h"
@@ -44,9 +43,8 @@ TrainedLists Train(const Plan& plan, std::span<const Batch> inputs, std::optiona
   if (trained.kept()) {
     stored = std::move(*earlier);
   } else {
-    *stored.mutable_lists() =
-        ivf::TrainLists(vectors, order, ListsOf(plan), TrainingEffort(plan).choices, MetricOf(plan.spec()),
-                        plan.spec().seed(), pool, std::bind_front(Spills, std::cref(plan)));
+    *stored.mutable_lists() = ivf::TrainLists(vectors, order, ListsOf(plan), TrainingEffort(plan).choices,
+                                              MetricOf(plan.spec()), plan.spec().seed(), pool);
   }
   const auto id_hashes = sample && MayExcludeSelf(plan) ? ValuesOf<uint64_t>(*sample, kSampleIdHash)
                                                         : std::span<const uint64_t>();
@@ -88,11 +86,12 @@ uint64_t BytesToKeepLists(const Matrix& base, uint32_t lists, ivf::Effort effort
   const uint64_t lattice = uint64_t{lists} * base.dims * sizeof(int16_t);
   const uint64_t sample = ivf::TrainingRows(lists, effort, base.rows, base.row_bytes()) * base.row_bytes();
   const uint64_t as_sent = BranchesFor(lists, sample) > 0 ? lattice * 3 / 4 : centroids;
+  // A router and a seeker each have every leaf on one lattice. Rows that descend have packed nodes instead.
+  const uint64_t panels =
+      lattice + (kmeans::RoughPanel::Suits(lists, base.dims) ? lists * RoundUp(base.dims, 64) : 0);
   const uint64_t packed = std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet));
   const uint64_t costs = lists * sizeof(int32_t) * ivf::RowsRankedTogether(lists) * fleet.threads();
-  // The tree has nodes too, and the router has every leaf on one lattice.
-  const uint64_t rough = kmeans::RoughPanel::Suits(lists, base.dims) ? lists * RoundUp(base.dims, 64) : 0;
-  return as_sent + centroids + centroids / kLeavesPerNode + packed + lattice + rough + costs;
+  return as_sent + centroids + centroids / kLeavesPerNode + panels + std::max(packed, panels) + costs;
 }
 
 }  // namespace nearjoin

@@ -19,6 +19,7 @@ namespace {
 // Up to these, one task is quicker on one machine, and costs a fleet a few seconds at most.
 constexpr uint64_t kLargestWholeSampleBytes = 128 * kMiB;
 constexpr uint32_t kMostWholeLists = 4096;
+constexpr uint32_t kListsPerBranch = 640;  // At most, so that more lists take more workers and no longer.
 // One worker gathers the rows for the top.
 constexpr uint64_t kTopBytes = 4 * kMiB;
 constexpr uint64_t kFewestTopRowsPerBranch = 128;
@@ -135,7 +136,9 @@ Product Link(const Plan& plan, const Batch& grown, uint32_t branch, const Batch&
 
 uint32_t BranchesFor(uint32_t lists, uint64_t sample_bytes) {
   const bool is_large = sample_bytes > kLargestWholeSampleBytes || lists > kMostWholeLists;
-  return is_large && lists > CentroidTree::kMostChildren ? ChildrenFor(lists) : 0;
+  return is_large && lists > CentroidTree::kMostChildren
+             ? std::max(ChildrenFor(lists), lists / kListsPerBranch)
+             : 0;
 }
 
 uint64_t MostPackedBytes(const Fleet& fleet) { return fleet.memory_bytes() / 48; }

@@ -1,6 +1,7 @@
 #include "planner/method.h"
 
 #include <algorithm>
+#include <cmath>
 #include <unordered_set>
 
 #include "base/reading_room.h"
@@ -33,6 +34,7 @@ constexpr uint64_t kMostQueriesPerProbingOne = 4;
 // A glance at the base takes about a tenth of a second.
 constexpr double kFewestPairsToGlance = 5e12;
 constexpr double kFewestPairsToTryLongerLists = 1e10;
+constexpr double kSoughtProbes = 0.5;  // Of the likely ones, which are those of a descent.
 constexpr uint64_t kGlancedStretches = 8;
 constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
@@ -113,6 +115,16 @@ void GuessProbes(Plan& plan, const Glancer& glance, Pool& store_pool) {
       ivf::SignsTellMuch(rows.vectors(), MetricOf(spec)))
     plan.mutable_approx()->set_lists(fewer);
   plan.mutable_approx()->set_likely_probes(probes);
+  // Under dot, a query weighs every list. Rows that spill have short lists already.
+  if (may_lengthen || spec.lists() > 0 || !spec.index().empty() || MetricOf(spec) == Metric::kDot ||
+      MaySpill(plan))
+    return;
+  const uint32_t usual = plan.approx().lists();
+  const uint32_t more = ivf::ListsToSeek(ExpectedMatches(plan.queries()), ExpectedMatches(base), base.dims(),
+                                         usual, kSoughtProbes * probes);
+  plan.mutable_approx()->set_lists(more);
+  plan.mutable_approx()->set_likely_probes(
+      std::round(kSoughtProbes * probes * std::sqrt(1.0 * more / usual)));
 }
 
 // The lists are sized for one key's rows, so an index's would be too fine.

@@ -76,7 +76,7 @@ std::string AboutStripes(const Plan& plan) {
   // Tiles bring these along. What they change in a stripe is put back below.
   Except(spec, {"exclude", "exclude_scan", "exclude_where", "keep_unmatched", "min_score", "max_distance",
                 "recall", "calibrate_on"});
-  spec.set_nprobe(MaySieve(plan) ? 0 : 1);
+  spec.set_nprobe((MaySieve(plan) ? 0 : 1) + (Seeks(plan) ? 2 : 0));
   if (MaySpill(plan)) spec.set_recall(plan.spec().recall());
   if (plan.has_approx()) spec.set_min_score(ThresholdOf(plan.spec()));
   // The queries' types have a say in how the rows are ranked.

@@ -17,13 +17,23 @@ TEST(Spilling, NeedsAQueryForFourRowsUnlessTheRecallIsHigh) {
   EXPECT_TRUE(SpillingPays(350'000, 2'000'000, 1870, /*rivals=*/140, 0.99));
 }
 
+TEST(ListsToSeek, AreMoreOnlyForManyProbesAndQueriesAndWithinAWorkersMemory) {
+  const auto lists_for = [](uint64_t queries, uint32_t dims, double probes) {
+    return ListsToSeek(queries, 1'500'000'000, dims, 50'000, probes);
+  };
+  EXPECT_EQ(lists_for(120'000'000, 256, 20), 50'000);
+  EXPECT_EQ(lists_for(1'000'000, 256, 250), 50'000);
+  EXPECT_NEAR(lists_for(120'000'000, 256, 250), 128'000, 1000);
+  EXPECT_NEAR(lists_for(120'000'000, 1024, 250), 64'000, 1000);
+}
+
 TEST(Spiller, GivesTheNearestListAndThenOneInAnotherDirection) {
   Pool pool(2);
   const Vectors base = Blobs(6000, 1, 1, 0, 1);
   const Lists lists = TrainOnAll(base.matrix(), 200, 32, Metric::kL2, pool);
   const auto* values = static_cast<const double*>(CentroidsOf(lists.tree()).data);
   const auto centroid = [&](uint32_t list) { return values + list * Vectors::kDims; };
-  const auto [firsts, seconds] = Spiller(lists, pool).Assign(base.matrix(), pool);
+  const auto [firsts, seconds] = Spiller(lists).Assign(base.matrix(), pool);
 
   double along_second = 0;
   double along_next = 0;
@@ -47,19 +57,18 @@ TEST(Spiller, GetsListsThatFitItsRowsBetterAndCountThemAsItDoes) {
   Pool pool(2);
   const Vectors base = Blobs(20'000, 1, 1, 0, 1);
   const Vectors later = Blobs(5000, 1, 1, 0, 2);
-  const auto train = [&](bool spills) {
-    return TrainLists(base.matrix(), CountUpTo(20'000), 600, 32, Metric::kL2, /*seed=*/0, pool,
-                      [&](uint32_t /*lists*/, double /*rivals*/) { return spills; });
+  const auto train = [&](uint32_t choices) {
+    return TrainLists(base.matrix(), CountUpTo(20'000), 600, choices, Metric::kL2, /*seed=*/0, pool);
   };
   const auto distance_under = [&](const Lists& lists) {
     double sum = 0;
-    for (size_t row = 0; const uint32_t list : Spiller(lists, pool).Assign(later.matrix(), pool).firsts)
+    for (size_t row = 0; const uint32_t list : Spiller(lists).Assign(later.matrix(), pool).firsts)
       sum += Distance(later[row++], lists.tree().centres().data() + list * Vectors::kDims);
     return sum;
   };
-  const Lists lists = train(true);
-  EXPECT_LT(distance_under(lists), distance_under(train(false)));
-  const Ragged<uint32_t> members = GroupBy(Spiller(lists, pool).Assign(base.matrix(), pool).firsts, 600);
+  const Lists lists = train(CentroidTree::kSeek);
+  EXPECT_LT(distance_under(lists), distance_under(train(32)));
+  const Ragged<uint32_t> members = GroupBy(Spiller(lists).Assign(base.matrix(), pool).firsts, 600);
   for (int list = 0; list < lists.sampled_rows_size(); ++list)
     ASSERT_EQ(lists.sampled_rows(list), members[list].size());
 }

@@ -35,7 +35,8 @@ class RoughPanelTest : public testing::TestWithParam<uint32_t> {
 
   std::vector<int32_t> Costs() const {
     std::vector<int32_t> costs(kPoints * width_);
-    RoughPanel(codebook_.panel).Costs(points_, kPoints, costs.data());
+    RoughPoints rough(points_, kPoints);
+    RoughPanel(codebook_.panel).Costs(rough, rough.ToAll(codebook_.panel), costs.data());
     return costs;
   }
   std::vector<std::vector<uint32_t>> FinalistsOf(size_t first, size_t count) const {
@@ -43,9 +44,11 @@ class RoughPanelTest : public testing::TestWithParam<uint32_t> {
     Points points(count, dims_);
     Place(rows_.Slice(kCentres + first, count), codebook_.frame, points);
     std::vector<Finalists> finalists(count);
-    RoughPanel(codebook_.panel).FindFinalists(points, finalists);
+    RoughPoints rough(points, count);
+    RoughPanel(codebook_.panel).FindFinalists(rough, rough.ToAll(codebook_.panel), finalists);
     for (size_t row = 0; row < count; ++row) {
       for (const auto entry : finalists[row].Sorted()) all[row].push_back(entry.centre);
+      EXPECT_EQ(finalists[row].First(), all[row][0]);
     }
     return all;
   }

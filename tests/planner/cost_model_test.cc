@@ -154,14 +154,17 @@ TEST(CostModel, TheNightlyJobTakesOnePassOnSmallMachines) {
 }
 
 TEST(CostModel, TheNightlyJobTakesOnePassOn600MachinesOf4GiBEvenWithASieve) {
-  const JobShape shape{.queries = 120'000'000,
-                       .base_rows = 1'500'000'000,
-                       .dims = 256,
-                       .k = 20,
-                       .lists = 53'027,
-                       .probes = 62,
-                       .may_sieve = true};
-  EXPECT_EQ(Predict(shape, FleetOf(600, 1, 3050), {}).layout.passes(), 1);
+  // Clusters, and embeddings.
+  for (const auto& [lists, probes] : {std::pair(53'027U, 62.0), {127'808U, 385.0}}) {
+    const JobShape shape{.queries = 120'000'000,
+                         .base_rows = 1'500'000'000,
+                         .dims = 256,
+                         .k = 20,
+                         .lists = lists,
+                         .probes = probes,
+                         .may_sieve = true};
+    EXPECT_EQ(Predict(shape, FleetOf(600, 1, 3050), {}).layout.passes(), 1);
+  }
 }
 
 TEST(CostModel, ManySmallWorkersCanTrainTheListsOfAFewGigabytes) {

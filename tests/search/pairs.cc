@@ -94,6 +94,9 @@ std::vector<Shortcut> Shortcuts() {
           {"quarter on stripes", kApprox, without_quarter},
           {"distrusted quarter", kApprox, without_quarter},
           {"larger sample", kApprox, {"--nprobe"}},
+          {"seeking", kApprox, {"--match-on", "--nprobe"}},
+          {"zones", kApprox, {"--match-on", "--nprobe"}},
+          {"circles", kApprox, {"--nprobe", "DOT"}},
           {"index", kBoth, {"--match-on", "--invalid"}},
           {"stripes of runs", kBoth, {"--match-on", "--invalid"}},
           {"codes", kBoth, {"--match-on", "--invalid", "--where", "--distinct-on"}}};

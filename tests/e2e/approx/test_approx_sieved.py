@@ -79,11 +79,14 @@ def test_lists_are_lengthened_only_where_the_sieve_gains(nearjoin, tmp_path, kin
     assert (found >= np.partition(merits, -K, axis=1)[:, -K, None] - 1e-9).mean() >= 0.94
 
 
-def test_many_queries_spill_the_rows_and_probe_fewer_lists(nearjoin, tmp_path, base):
+def test_many_queries_spill_the_rows_and_probe_fewer_lists(nearjoin, tmp_path):
     probes = {}
-    for kind, count in QUERIES.items():
-        (tmp_path / kind).mkdir()
-        report = nearjoin.json(*join_of(tmp_path / kind, embeddings(count, seed=2), base))
+    for kind, count in {"sieved": 3000, "spilled": 100_000}.items():
+        folder = tmp_path / kind
+        shape = ["--base-rows", BASE_ROWS, "--query-rows", count, "--dims", DIMS, "--text-like"]
+        nearjoin.run("generate", "--out", folder, *shape)
+        tables = ["--queries", folder / "queries", "--base", folder / "base", "--out", folder / "out"]
+        report = nearjoin.json("join", *tables, "-k", K, "--approx", "--lists", 100)
         probes[kind] = report["recall"]["mean_probes"]
     assert probes["spilled"] < 0.6 * probes["sieved"]
 

@@ -14,7 +14,7 @@ def activities(report):
     return {phase["activity"] for phase in report["timeline"]}
 
 
-@pytest.mark.parametrize("lists", [LISTS, 9000], ids=["all weighed", "by landmarks"])
+@pytest.mark.parametrize("lists", [LISTS, 9000], ids=["all weighed", "by zones"])
 def test_any_fleet_finds_the_same_rows_at_the_recall(nearjoin, cluster, tmp_path, lists):
     # A third of the base is one row, which makes one branch far heavier than the rest.
     base = np.where(np.arange(len(BASE))[:, None] % 3 == 0, BASE[0], BASE)

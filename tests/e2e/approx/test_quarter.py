@@ -46,7 +46,7 @@ def test_a_quarter_that_flatters_costs_no_recall(nearjoin, cluster, tmp_path):
     quarter = [piece.get("first", 0) + np.arange(piece["count"]) for piece in plan["approx"]["quarter"]]
     # Each query's best rows in the quarter are its copies, which any rule finds.
     base[random.choice(np.concatenate(quarter), 2 * QUERIES, replace=False)] = np.repeat(queries, 2, axis=0)
-    join = [*approx_join(tmp_path, queries, base), "--metric", "dot"]
+    join = [*approx_join(tmp_path, queries, base), "--metric", "dot", "--lists", 400]
     nearjoin.run(*join, "--calibrate-on", "all")
     rows = read_rows(tmp_path / "out")
     for layout in ([], on_cluster):

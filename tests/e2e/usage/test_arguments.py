@@ -119,8 +119,8 @@ def test_generate_replaces_only_its_own_files(nearjoin):
 
 def test_more_lists_than_the_limit_are_refused(nearjoin):
     index = ["index", "--base", "queries.parquet", "--out", "index", "--lists"]
-    assert "at most 65536" in nearjoin.run(*index, 65_537, code=USAGE).stderr
-    nearjoin.run(*index, 65_536)
+    assert "at most 1048576" in nearjoin.run(*index, 1_048_577, code=USAGE).stderr
+    nearjoin.run(*index, 1_048_576)
 
 
 def test_the_files_of_a_cleaned_version_are_not_listed(nearjoin):

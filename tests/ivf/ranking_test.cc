@@ -1,5 +1,3 @@
-#include "ivf/landmarks.h"
-
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -10,9 +8,9 @@
 namespace nearjoin::ivf {
 namespace {
 
-// So many lists that the router goes by landmarks. Some lie far outside the lattice's frame, as do some
+// So many lists that the router goes by zones. Some lie far outside the lattice's frame, as do some
 // queries.
-class LandmarksTest : public testing::Test {
+class CirclesTest : public testing::Test {
  protected:
   static Vectors WithOutliers(Vectors rows, size_t every) {
     for (size_t i = 0; i < rows.values.size(); ++i)
@@ -30,14 +28,14 @@ class LandmarksTest : public testing::Test {
     rule.mutable_limits()->resize(ManyLists().spreads_size(), limit);
     return router_.Probe(queries, rule, pool_).lists;
   }
-  void SetUp() override { ASSERT_TRUE(LandmarksPay(ManyLists().spreads_size(), ManyLists().rivals())); }
+  void SetUp() override { ASSERT_TRUE(router_.has_circles()); }
 
   Pool pool_{3};
   Router router_{ManyLists(), Metric::kL2, 0};
   Vectors queries_ = WithOutliers(Clustered(600, 600, 2), 200);
 };
 
-TEST_F(LandmarksTest, FindsNearlyAllOfTheNearestLists) {
+TEST_F(CirclesTest, FindsNearlyAllOfTheNearestLists) {
   for (const Vectors& queries : {queries_, Blobs(200, 200, 1, 5, 6)}) {
     const Ragged<uint32_t> probes = Probe(queries.matrix(), 5);
     ASSERT_GT(probes.values.size(), 10 * probes.size());
@@ -56,7 +54,7 @@ TEST_F(LandmarksTest, FindsNearlyAllOfTheNearestLists) {
   }
 }
 
-TEST_F(LandmarksTest, RanksEachListOnceAndRatesItAsItIsProbed) {
+TEST_F(CirclesTest, RanksEachListOnceAndRatesItAsItIsProbed) {
   const Matrix queries = queries_.matrix().Slice(0, 70);
   const Ragged<uint32_t> all = Probe(queries, 1e300);
   const Ragged<Rating> ratings = router_.Rate(queries, all, pool_);
@@ -72,7 +70,7 @@ TEST_F(LandmarksTest, RanksEachListOnceAndRatesItAsItIsProbed) {
   }
 }
 
-TEST_F(LandmarksTest, GivesAQueryTheSameListsInBothRoundsAloneAndOnEveryTarget) {
+TEST_F(CirclesTest, GivesAQueryTheSameListsInBothRoundsAloneAndOnEveryTarget) {
   ProbeRule rule;
   rule.mutable_limits()->resize(ManyLists().spreads_size(), 1);
   rule.set_reach(0.1);
