@@ -46,6 +46,9 @@ void Ranker::Add(const Rescoring& scored) {
     for (bool by_group = top_k_.search().distinct; row != kNoCopy;) {
       const Verdict verdict = Admit(scored.query, {merit, row, uncapped});
       if (verdict == kTooPoor) break;
+      // Ties are slow to sort, and only merged rows can refuse the next.
+      if (verdict == kAdmitted && next_copy[row] != kNoCopy && admitted_count_ >= k_)
+        MergeAdmitted(scored.query);
       by_group &= verdict == kAdmitted;
       row = by_group ? shard_.groups[row].next_of_other : next_copy[row];
     }
