@@ -1,6 +1,6 @@
 # APPROX: counting signs by bit planes
 
-[Entering a list](approx-entering-lists.md) later cut the picks of a far query. This replaced the first [sieve](approx-sieve.md), and kept its caps. The data and the machine are the same. Other cores were compiling, and a
+[Entering a list](approx-entering-lists.md) later changed how coordinates are picked, and cut their number. This replaced the first [sieve](approx-sieve.md), and kept its caps. The data and the machine are the same. Other cores were compiling, and a
 join's time varied by half, so variants took turns task by task inside one run, or were judged by counts.
 **The targets of 4x in scoring and 2.5x in all are still missed**: [The sieve's entry](approx-sieve.md#whole-joins-of-real-embeddings) has the result.
 

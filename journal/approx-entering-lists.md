@@ -1,9 +1,9 @@
 # APPROX: entering a list
 
-**Entering a list became only a little cheaper, and the count turned out to be near its limit.** In user time, whole joins gain 1.1x on `phrases`,
-1.0 to 1.07x on text-like rows and 1.1 to 1.17x on clusters. The targets are 1.25x and 1.5x, for all of the search's changes together.
+**The sieve is near its limits, and two attempts gained about 1.1x each in whole joins, or less.** The second made a stripe's search 1.1 to 1.3x cheaper, and whole joins 1.04 to 1.1x.
+The targets are 1.25x and 1.5x, for all of the search's changes together. [A dense tile](dense-tile.md) did no better.
 
-Figures are for k=20 and cosine, on a Zen 5 at 2.6 GHz with VNNI, under a load of 60 to 140 on 32 threads. One program's time varied twofold, with whatever ran on the
+Figures are for k=20 and cosine, on a Zen 5 with VNNI, under a load of 60 to 140 on 32 threads. One program's time varied twofold, with whatever ran on the
 other thread of its core. So **both builds ran at once on one core**, and equal builds then usually agreed within 3%. The machine has no cycle counters.
 
 ## The problem
@@ -51,7 +51,7 @@ The limits from memory take 6 ns a line, from [an earlier entry](approx-bit-plan
 
 A tenth of the count did not seem worth assembly for each width. So only fewer picks, or fewer blocks, make it cheaper.
 
-## What each change gained
+## The first attempt: what each change gained
 
 All but the last keep every row. They were timed together, so each figure is its function's samples beside those of the old build.
 
@@ -67,7 +67,7 @@ All but the last keep every row. They were timed together, so each figure is its
 With normal coordinates, the fewer picks add 9% to a guess's noise at 256 dims and 4% at 384. The thresholds and the slope come from that model, not from a data set.
 Picking 19% gained another 5% on `phrases`, and lost as much on text-like rows. AVX2 was 0.99 to 1.18 times as quick before the picks changed, with the same rows.
 
-## Whole joins
+### Whole joins
 
 User seconds, old and new, from Parquet to Parquet. System time is mostly the clearing of pages, and did not change. The old build is this work's parent, not 0.3.0.
 On four cores the two builds do not share their conditions, so those pairs scatter. The first on clusters still fetched points a group ahead too.
@@ -81,7 +81,7 @@ Recalls are of 3,000 queries against the exact join.
 | Text-like, 262,000 x 3M | | 26.8, 26.3; 27.7, 27.6 | |
 | Clusters, 197,000 x 2.6M | | 29.4, 25.1; 27.3, 23.7; 30.3, 27.4 | |
 
-## What failed
+### What failed
 
 | Try | Result |
 |---|---|
@@ -96,7 +96,7 @@ Recalls are of 3,000 queries against the exact join.
 
 The wrong guess was that a visit mostly waits for memory, so that fetching ahead would cure it. Most such changes only moved the samples to another function.
 
-## Against the release, on an idle machine
+### Against the release, on an idle machine
 
 `5f79d8c` and `d31d054d` ran in turn, three times each, on Zen 3 cores with only AVX2. The five jobs ran side by side, each on four workers of one thread, by `bench/data_path.py`.
 Times are **measured** core-seconds of all nodes. Recall and its worst tenth are against an exact join of 2,000 queries. The new side also has own lists, [cheaper far tiles](far-tiles.md) and the verdict.
@@ -111,14 +111,63 @@ Times are **measured** core-seconds of all nodes. Recall and its worst tenth are
 
 **Only the ranges of `phrases` do not overlap, and no gain exceeds the old side's own spread.** The host disturbed the old side's third run, which flatters the new one. Ten tiny joins took 1.0 s on both sides.
 
+## The second attempt: large batches
+
+A whole stripe now meets its queries 33,000 at a time. The stripes have about 500,000 rows. *Long lists* has k=2 in one cluster of 650,000 rows, which stands for k=20 in ten times as many.
+The old margin is 1.5 and the new 1.45. Each time is the better of two runs. AVX2 ran once, with a new margin of 1.42.
+
+| Stripe | Rows in a list | µs a query at home: old, new | Away | Gain | Rows that caps lose at home: old, new | With AVX2 |
+|---|---|---|---|---|---|---|
+| `phrases` | 1,060 | 34.4, 28.9 | 8.7, 6.7 | 1.19x, 1.30x | 0.33%, 0.47% | 1.20x, 1.21x |
+| `patches`, which joins do not sieve | 1,130 | 11.7, 11.8 | 4.4, 4.3 | 0.99x, 1.03x | 0.17%, 0.22% | |
+| Text-like | 1,700 | 27.0, 25.1 | 7.2, 6.7 | 1.08x, 1.08x | 0.60%, 0.55% | 1.04x, 1.13x |
+| Clusters, short lists | 1,450 | 72.8, 68.0 | 31.7, 29.4 | 1.07x, 1.08x | 0.58%, 0.67% | 1.20x, 1.30x |
+| Clusters, long lists | 14,000 | 94.9, 72.5 | 85.1, 71.6 | 1.31x, 1.19x | 0.47%, 0.62% | |
+
+| Change | Its own gain |
+|---|---|
+| **Picks fill their room.** They come from the query's code, against four bars that are corrected once or twice by the counts that passed. On each side the largest come first, so what overflows counts once and is not dropped | Picks tell 97 to 98.5% of what sorted ones would, where fixed bars give about 92% on paper, at 256 dims. Multiplying falls by 15 to 22%. Entering from near takes up to a fifth longer |
+| **One loop counts a whole group.** A count starts from its limit's complement, so its last carry is the verdict. The next visit's limits are found meanwhile | Counting with all around it, 1.13 to 1.24x |
+| The busy words are counted after that loop, and sums fold within blocks first. A search on one thread takes no locks. Not separated | 1.01 to 1.05x of a search |
+| **Fewer picks:** 96 of 256 from near, not 144 | 1.17 to 1.22x in long lists, and 1.03x in short ones, with 0.3 points more of the rows lost. With 112, 1.07x and 1.0 to 1.06x |
+| And 80 of 384 from afar, not 112 | 1.06 to 1.17x on `phrases`, with 0.2 points more lost |
+| Hits are estimated one at a time, with no gather | The same time, and less code |
+
+Widths other than 256 and 384 follow the same rule, and were not timed.
+
+Whole joins took these user seconds, old and new at once on three cores. The old build is this one with the kernel from before. The recall is of 2,000 queries against brute force, and the worst tenth is not in that report.
+
+| Join | Old, new | Recall | Probes |
+|---|---|---|---|
+| `phrases` | 45.2, 42.5; 42.3, 38.5; 48.6, 46.3 | 0.959, 0.959 | 149, 149 |
+| Text-like, 262,000 x 3.1M | 33.5, 31.3; 36.2, 33.8; 43.2, 39.5 | 0.964, 0.964 | 140, 144 |
+| Clusters, 328,000 x 3.7M | 51.9, 49.0; 63.4, 60.8; 61.3, 58.9 | 0.971, 0.969 | 82, 84 |
+| `patches`, on unchanged code | 22.1, 23.1 | 0.958, 0.958 | 19, 19 |
+
+The count alone, in a bare loop of 64 picks, takes 24 ns a block on a quiet core and 39 to 48 on a shared one. In the sieve it takes about 50, with its limits and fetching. A suspect takes 4 to 5 ns to multiply and 1 to list, against a limit of 2 to 3.
+Coding takes 0.4 µs a row, which is a second for a worker of the full job, so it was left alone.
+
+### What failed
+
+| Try | Result |
+|---|---|
+| Two or four picks in a load; loads fused into the adders; two queries or two blocks at once; a count's last digits put off until the next | None gained over a tenth, in a bare loop of 64 picks |
+| A new floor only after four hits above the old one, and no fetching of waiting rows until then | 0.99 to 1.02x |
+| Four tiers, from ranks 1, 4 and 16 | 0.99 to 1.01x |
+| A word's limit from its innermost radius, around a centre | The same |
+| `vpcompressw` to list a near query's picks; its bars corrected in integers | The same, each. A near entry is a chain of waits that begins with 16 lines from memory |
+| A flatter slope with a wider margin | About the same for its loss on clusters, and more lost on `phrases` |
+
+The wrong guess was that the loop around the count cost as much as its samples said. Much of that was the count's own last steps, which a shared core cannot overlap with the next.
+
 ## What is left, in order
 
-1. **Lists just under a multiple of 512 rows.** Lists of 1,000 would take 2.0 blocks in place of 2.5, which is about a tenth of a search. On paper no narrower count repays itself.
-2. **One centre for the signs of a whole zone.** A near query would then be picked and rounded once for all its lists there. That is up to a sixth of a search on clusters, less what longer offsets add in suspects. It changes rows.
-3. **Huge pages for all that a search allocates.** `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` gained 7 to 10% in five of seven comparisons on away queries, but no one range of sizes accounted for it.
-   One record for a query's facts, floor, picks and code would touch one page in place of four.
-4. **A query's points, codes and picks, kept from stripe to stripe.** All sieving shards have one space. Making them anew is about 7% of an away search.
-5. **Picks that fill their room exactly.** Thresholds leave some slots empty, and drop whatever overflows, however large. Untried.
-6. Distances to four centres at once, and one pass in place of three to group the probes: about 1% each.
+1. **[Shells by probing](dense-tile.md#its-ideas-tried-on-the-sieve)**, for generated clusters in long lists: up to 1.9x fewer pairs.
+2. **Better floors away from home.** Suspects, offers and float64 scores are about 40% of such a search, and all follow the floor.
+3. **Huge pages for all that a search allocates.** `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` gains 3 to 7%. A query's picks and code now lie together, but its facts and its floor do not. Aligning arrays to 2 MB would need room in every bound on memory.
+4. **Lists just under a multiple of 512 rows.** Padding is 12% of the count in lists of 1,700 rows, and 19% in lists of 1,060.
+5. **Near entries in phases,** several visits at a time, so that their waits overlap. They are a fifth of a search in short lists of clusters, and a twentieth in long ones.
+6. **Picks by the list's rank or length.** The first lists have 7 to 20 times the suspects of the others, and would repay more picks. A cap may not depend on a stripe, so that needs the lists' trained sizes.
+7. A query's points, codes and picks, kept from stripe to stripe: about 6% of an away search, for 1.7 KB a query.
 
 AMX and Intel's VNNI were not timed. With two vector units, the count is bound there by its operations and not by its loads, so fewer picks should gain at least as much.
