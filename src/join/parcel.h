@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "join/span.h"
 #include "kernel/scan/query_memo.h"
 
@@ -18,6 +19,12 @@ std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties);
 // A parcel of those members, without their rows.
 PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members);
 Party UnpackParty(const PackedParty& packed);
+
+// What an inbox with so much scratch may take of a worker's memory: for queries that are yet to be written,
+// and for the probes and floors of all.
+inline uint64_t MemoryOfInbox(uint64_t scratch_bytes, uint64_t worker_bytes) {
+  return std::min(48 * kMiB + scratch_bytes / 32, worker_bytes / 16);
+}
 
 // One search for several tiles of one job. Their queries probe.
 TileInput JoinTiles(std::vector<TileInput> tiles);

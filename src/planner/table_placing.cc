@@ -8,6 +8,7 @@
 
 #include "base/choices.h"
 #include "ivf/sizing.h"
+#include "join/parcel.h"
 #include "join/stripe_log.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
@@ -71,8 +72,6 @@ constexpr uint64_t kMostSharesHeld = 3;
 // most.
 constexpr uint32_t kInboxCopies = 20;
 constexpr uint64_t kMostQueriesParkedInMemory = 1 << 17;  // Of one owner.
-constexpr uint64_t kInboxBufferBytes = 48 * kMiB;
-constexpr uint64_t kParkedBytesPerByte = 32;  // On scratch, for each in memory.
 
 constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint64_t kMaxStripes = 1 << 15;
@@ -297,9 +296,8 @@ struct Placer : MemoryBudget {
   Room RoomOfSweeps(const Layout& layout) const {
     const uint64_t codes = layout.coded_rows() > 0 ? layout.coded_rows() * CodeBytesPerRow(layout) : 0;
     if (!layout.has_elevator() || fleet.workers() == 1) return {codes + layout.inbox_bytes()};
-    const uint64_t index =
-        kInboxBufferBytes + WantedInboxBytes(layout, fleet.workers()) / kParkedBytesPerByte;
-    return {codes + std::min(index, fleet.memory_bytes() / 16), layout.inbox_bytes()};
+    return {codes + MemoryOfInbox(WantedInboxBytes(layout, fleet.workers()), fleet.memory_bytes()),
+            layout.inbox_bytes()};
   }
 
   // A thread builds one stripe at a time, and so does a worker whose values are on scratch.

@@ -5,7 +5,6 @@
 
 #include "base/choices.h"
 #include "plan/spec.h"
-#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -25,10 +24,6 @@ constexpr double kGuessSeconds = 5;
 
 double ShareOfFullTile(const Layout& layout, size_t queries) {
   return std::min(1.0, static_cast<double>(queries) / std::min(layout.block_rows(), layout.span_rows()));
-}
-
-bool MayRide(const JobContext& context, TaskId block) {
-  return context.layout().has_elevator() && StepAt(context.plan(), block.step).kind() == Step::SCORE;
 }
 
 double Delivery::UsualSeconds() const {
@@ -52,10 +47,10 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits) {
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
     const size_t queries = visits.back().party->SizeAmong(span_->size());
-    const bool may_ride = MayRide(context_, task_) && visits.back().party->probes.size() > 0;
-    const bool is_small =
-        ShareOfFullTile(context_.layout(), queries) <= kSmallShare && !(may_ride && queries >= kFewestRiders);
-    const bool rides = may_ride && !is_small;
+    const bool has_elevator = context_.layout().has_elevator();
+    const bool is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare &&
+                          !(has_elevator && queries >= kFewestRiders);
+    const bool rides = has_elevator && !is_small && visits.back().party->probes.size() > 0;
     std::erase_if(willing, [&](const Address& holder) {
       return !is_small || std::ranges::count(holders, holder) == 0 ||
              context_.peers.HasDeclinedLately(holder) || context_.peers.IsSilent(holder);

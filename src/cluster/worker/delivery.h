@@ -27,9 +27,6 @@ inline constexpr size_t kMostTilesInParcel = 16;
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
 
-// Whether the block's tiles wait for their holders' elevators, if their queries probe.
-bool MayRide(const JobContext& context, TaskId block);
-
 class Delivery {
  public:
   // As in Parking, whose visits are open too.

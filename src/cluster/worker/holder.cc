@@ -30,13 +30,6 @@ constexpr double kUnderusedShare = 0.25;
 constexpr double kLongestParcelSeconds = 8;
 constexpr double kLongestSharedParcelSeconds = 0.5;
 
-// A search counts its pairs as a whole, so its queries share them by their probes.
-uint64_t PairsBefore(const TileInput& input, uint64_t pairs, size_t query) {
-  if (input.probes.values.empty()) return query == 0 ? 0 : pairs;
-  return static_cast<uint64_t>(static_cast<double>(pairs) *
-                               (1.0 * input.probes.offsets[query] / input.probes.values.size()));
-}
-
 // Rounded down, so that the shares add up exactly, and to no more.
 double ShareOfRoom(double room, size_t tiles) { return std::floor(room / tiles * 0x1p20) * 0x1p-20; }
 
@@ -122,11 +115,8 @@ void Holder::Queue(Ticket ticket) {
     const auto is_last = [](const Ticket& one) { return one.standing >= TileKey::FLOORLESS; };
     if (is_last(ticket) || !is_last(*waiting)) return;
   }
-  const auto stripe = StripeAt(ticket.stripe);
   ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
-  ticket.rides = ticket.is_parked || ticket.standing == TileKey::SPARE ||
-                 (MayRide(context_, ticket.task) && loading_.relay.findings().router) ||
-                 (context_.layout().has_elevator() && !(stripe && stripe->is_coded()));
+  ticket.rides = ticket.is_parked || ticket.standing == TileKey::SPARE || context_.layout().has_elevator();
   ticket.offered_at = context_.runtime.Now();
   if (ticket.rides) offers_.erase(ticket);
   ticket.rides ? elevator_.Add(ticket) : void(offers_.insert(ticket));
@@ -340,10 +330,10 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
 
   const auto unpacker =
       std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
-  std::vector<Search> searches;
+  std::vector<TileSearch> searches;
   std::vector<Ticket> declined;
   for (int next = 0; const Ticket& ticket : tickets) {
-    Search search{
+    TileSearch search{
         {ticket}, StripeAt(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
     if (!search.stripe && is_unasked) declined.push_back(ticket);
     if (!search.stripe || running_.contains(ticket)) continue;
@@ -359,42 +349,16 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
   searches.empty() ? ClaimMore() : void(ScoreAll(std::move(searches), unpacker));
 }
 
-Future<std::optional<Holder::Outcome>> Holder::Score(const Search& search) {
+Future<std::optional<Holder::Outcome>> Holder::Score(const TileSearch& search) {
   const Step& step = StepAt(context_.plan(), search.tickets.front().task.step);
   std::vector<Life> wanted;
   wanted.reserve(search.tickets.size());
   for (const Ticket& ticket : search.tickets) wanted.push_back(running_.at(ticket));
   const auto score = [work = context_.work, findings = loading_.relay.findings(),
-                      partition = loading_.relay.partition(), kind = step.kind(), search, wanted,
-                      self = context_.runtime.address(), life = scope_.life()]() -> std::optional<Outcome> {
+                      partition = loading_.relay.partition(), search, wanted,
+                      self = context_.runtime.address(), life = scope_.life()] {
     const bool is_wanted = std::ranges::any_of(wanted, [](const Life& one) { return one->load(); });
-    std::optional<TileInput> input = is_wanted ? search.input() : std::nullopt;
-    if (!input) return std::nullopt;
-    input->is_wanted = life.get();
-    const Scored scored = work->Score(*search.stripe, findings, kind, *input);
-    Outcome outcome{.fetched = scored.fetched};
-    const size_t all = input->queries.size();
-    // The search may have stopped early, which an owner can tell only from a whole one. So each goes alone.
-    if (search.tickets.size() > 1 && AreCrowded(work->plan(), all, scored.candidates)) return std::nullopt;
-    for (size_t first = 0; const Ticket& ticket : search.tickets) {
-      const size_t end = search.tickets.size() == 1 ? all : first + ticket.queries;
-      TileResult& result = outcome.results.emplace_back();
-      result.set_visit(ticket.visit);
-      result.set_stripe_fingerprint(search.stripe->fingerprint());
-      result.set_pairs(PairsBefore(*input, scored.pairs, end) - PairsBefore(*input, scored.pairs, first));
-      result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
-      for (size_t query = first; query < std::min(end, input->probes.size()); ++query) {
-        result.set_probes(result.probes() + SumOfProbes(input->queries.positions()[query],
-                                                        input->probes[query], partition->deal(),
-                                                        {ticket.stripe, 1}));
-      }
-      Candidates& found = outcome.candidates.emplace_back(
-          search.tickets.size() == 1 ? scored.candidates : scored.candidates.Slice(first, end - first));
-      if (ticket.owner != self && found.size() > 0)
-        *result.mutable_candidates() = SealCandidates(std::exchange(found, {}), work->identity());
-      first = end;
-    }
-    return outcome;
+    return is_wanted ? search.Run(*work, findings, *partition, self, *life) : std::nullopt;
   };
   const double cost =
       context_.Cost(step.task_seconds() / context_.layout().stripes() * search.tickets.size());
@@ -406,7 +370,7 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Search& search) {
   });
 }
 
-void Holder::CountSeconds(const Search& search, Outcome& outcome, double seconds) {
+void Holder::CountSeconds(const TileSearch& search, Outcome& outcome, double seconds) {
   uint64_t queries = 0;
   for (const Ticket& ticket : search.tickets) queries += ticket.queries;
   if (ShareOfFullTile(context_.layout(), queries) > 0.5) laps_.Add(seconds);
@@ -420,10 +384,10 @@ void Holder::CountSeconds(const Search& search, Outcome& outcome, double seconds
   }
 }
 
-Detached Holder::ScoreAll(std::vector<Search> searches, std::shared_ptr<const Unpacker> unpacker) {
+Detached Holder::ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<const Unpacker> unpacker) {
   std::map<std::pair<TaskId, Address>, std::pair<ParcelResult, std::vector<Candidates>>> answers;
   std::vector<Ticket> declined;
-  for (Search& search : searches) {
+  for (TileSearch& search : searches) {
     std::optional<Outcome> outcome = declined.empty() ? co_await Score(search) : std::nullopt;
     search.input = nullptr;
     idle_since_ = context_.runtime.Now();
@@ -438,7 +402,7 @@ Detached Holder::ScoreAll(std::vector<Search> searches, std::shared_ptr<const Un
       candidates.push_back(std::move(outcome->candidates[place++]));
     }
   }
-  for (const Search& search : searches) {
+  for (const TileSearch& search : searches) {
     for (const Ticket& ticket : search.tickets) running_.erase(ticket);
   }
   if (const std::optional<bool> intact = unpacker ? unpacker->is_intact() : std::nullopt)

@@ -2,7 +2,8 @@
 //
 // The holder claims the oldest block's offers when it is about to run out of work, so a slow holder takes
 // little, and a tile travels with its latest floors. Tiles that are parked here need no claim. They wait for
-// the elevator, as do offers that need a stop, and those of one stripe are joined into large searches.
+// the elevator, as do all offers if the plan has stops, and those of one stripe are joined into large
+// searches.
 //
 // A ticket is in one place at a time: among the offers, in the elevator's lines, claimed, or running.
 #pragma once
@@ -17,6 +18,7 @@
 #include "cluster/worker/inbox.h"
 #include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
+#include "cluster/worker/tile_search.h"
 
 namespace nearjoin {
 
@@ -49,19 +51,7 @@ class Holder : public Duty {
   void Describe(Heartbeat& heartbeat) const override;
 
  private:
-  // One tile, or several that are parked.
-  struct Search {
-    std::vector<Ticket> tickets;
-    std::shared_ptr<const StripeLog> stripe;
-    std::function<std::optional<TileInput>()> input;  // For any thread. Empty if the queries are damaged.
-  };
-
-  struct Outcome {
-    std::vector<TileResult> results;  // For each ticket.
-    // Likewise, for an owner on this worker. Others get them sealed in the results.
-    std::vector<Candidates> candidates;
-    Counters fetched;
-  };
+  using Outcome = TileSearch::Outcome;
 
   // Of the latest tiles.
   struct Pace {
@@ -100,9 +90,9 @@ class Holder : public Duty {
   void Run(const Ticket& ticket);
   void ScoreParked(std::vector<Ticket> tickets);
   // One after another, so that a parcel needs the memory of one search.
-  Detached ScoreAll(std::vector<Search> searches, std::shared_ptr<const Unpacker> unpacker = nullptr);
-  Future<std::optional<Outcome>> Score(const Search& search);
-  void CountSeconds(const Search& search, Outcome& outcome, double seconds);
+  Detached ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<const Unpacker> unpacker = nullptr);
+  Future<std::optional<Outcome>> Score(const TileSearch& search);
+  void CountSeconds(const TileSearch& search, Outcome& outcome, double seconds);
 
   JobContext& context_;
   StripesByNumber kept_;

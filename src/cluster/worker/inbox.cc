@@ -12,10 +12,9 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kSegmentBytes = 16 * kMiB;
-constexpr uint64_t kMemoryPerSegment = 128;
+constexpr uint64_t kMemoryPerSegment = 12;
 constexpr uint64_t kSegmentsBehind = 3;
-// On scratch, the probes and floors of the parked tiles may take so much of the worker's memory.
-constexpr uint64_t kMemoryPerOtherByte = 16;
+constexpr uint64_t kBytesPerTile = 512;
 constexpr double kAbandonedSeconds = 60;  // For a parcel's next piece.
 
 }  // namespace
@@ -25,8 +24,12 @@ std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t parcel) const {
   return found == parcels_.end() ? nullptr : found->second.lock();
 }
 
+uint64_t Inbox::MemoryBytes() const {
+  return MemoryOfInbox(context_.layout().inbox_bytes(), context_.plan().fleet().memory_bytes());
+}
+
 uint64_t Inbox::SegmentBytes() const {
-  return SizeOf("segment", 1024, std::min(kSegmentBytes, context_.plan().worker_bytes() / kMemoryPerSegment));
+  return SizeOf("segment", 1024, std::min(kSegmentBytes, MemoryBytes() / kMemoryPerSegment));
 }
 
 bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
@@ -49,20 +52,23 @@ bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
   }
   const Scratch& scratch = context_.runtime.scratch();
   return written + coming <= room && scratch.held_bytes() + coming <= scratch.most_bytes() &&
-         other_bytes <= context_.plan().worker_bytes() / kMemoryPerOtherByte;
+         other_bytes <= MemoryBytes() - kSegmentsBehind * SegmentBytes();
 }
 
 std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const ParcelPiece& first,
                                           bool takes_parcels) {
   const auto& [keys, packed] = std::tie(first.contents().tiles(), first.contents().packed());
   const uint64_t queries = packed.floors().merits_size();
-  auto parcel = std::make_shared<Held>(
-      Held{.floors = std::make_shared<const Floors>(packed.floors()), .other_bytes = packed.SpaceUsedLong()});
+  auto parcel = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors())});
   uint64_t visits = 0;
   for (const TileKey& key : keys.keys()) {
     parcel->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
     visits += key.queries();
   }
+  parcel->other_bytes =
+      parcel->floors->SpaceUsedLong() + kBytesPerTile * keys.keys_size() + 2 * sizeof(uint32_t) * visits;
+  for (const PackedParty& party : packed.parties())
+    parcel->other_bytes += sizeof(uint32_t) * party.probe_lists_size();
   parcel->query_bytes = first.bytes() / queries * (context_.layout().inbox_on_scratch() ? visits : queries);
   if (!takes_parcels || has_failed_ || !HasRoomFor(parcel->query_bytes, parcel->other_bytes)) {
     TellOwners(context_.peers, &PeerMessage::mutable_decline, parcel->tickets);

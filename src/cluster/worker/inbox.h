@@ -68,6 +68,7 @@ class Inbox {
   };
 
   std::shared_ptr<Held> Find(uint64_t parcel) const;
+  uint64_t MemoryBytes() const;
   uint64_t SegmentBytes() const;
   bool HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const;
   // Null if it is declined.

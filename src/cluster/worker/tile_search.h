@@ -1,0 +1,30 @@
+// One search of a stripe, for one tile or for several that are joined, and what each of their owners gets.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/worker/ticket.h"
+#include "work/work.h"
+
+namespace nearjoin {
+
+struct TileSearch {
+  struct Outcome {
+    std::vector<TileResult> results;  // For each ticket.
+    // Likewise, for an owner on this worker. Others get them sealed in the results.
+    std::vector<Candidates> candidates;
+    Counters fetched;
+  };
+
+  // For any thread. It is empty if the tiles must be declined, and throws soon after `is_wanted` turns false.
+  std::optional<Outcome> Run(const Work& work, const Findings& findings, const Partition& partition,
+                             const Address& self, const std::atomic<bool>& is_wanted) const;
+
+  std::vector<Ticket> tickets;  // If there are several, each says how many of the queries are its own.
+  std::shared_ptr<const StripeLog> stripe;
+  std::function<std::optional<TileInput>()> input;  // Empty if the queries are damaged.
+};
+
+}  // namespace nearjoin
