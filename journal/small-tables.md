@@ -42,4 +42,44 @@ would start over. So in a job of over 4 s, or under churn, each task also stores
 ## When it is chosen
 
 A job that fits in memory keeps its stripes, since the next job may use them. Against scratch, streaming loses the
-pruning that whole lists give, so it wins only while the small table is very small.
+pruning that whole lists give. These are core-seconds on 2M x 256 generated rows with 500 MiB, both runs at once on the
+same cores, and with the disk in the page cache:
+
+| Queries | Streamed | On scratch |
+|---|---|---|
+| 4,000 | 18.7 | 16.1 |
+| 16,000 | 55.3 | 24.1 |
+
+The first guess was to stream up to 16,384 queries. It is now 8,192. Generated clusters prune far better than real
+embeddings, and a real disk is slower, so the true crossing is later than this one.
+
+## Wide codes in small stripes
+
+A stripe took 16-bit codes, at half the speed, if it was small for its k and dimensions. That rule assumed a search
+without floors. Over n stripes or chunks, only (1 + ln n) / n of the needless scores are left, so both the rule and the
+trial now count that share. Lowering only the expected k gained nothing in passes, since the trial still chose wide codes.
+
+| Core-seconds at 3,072 dimensions | Before | After | With 6 GiB |
+|---|---|---|---|
+| 20k x 100k in 14 passes, with 400 MiB | 69.8 | 51.0 | 29.4 |
+| 1,000 x 100k, streamed | 6.8 | 5.4 | |
+
+## Measured
+
+1,000 rows and 7.5M x 256, with 1 GiB, no disk and four cores of a busy machine. The floor is 0.3.0 on 20 pieces of the
+large table in turn. There are two alternating runs of each.
+
+| | Wall seconds | The floor's | Core-seconds | The floor's | Peak memory |
+|---|---|---|---|---|---|
+| Few queries, k=20 | 8.6, 6.3 | 16.3, 10.2 | 22.0, 22.5 | 28.3, 23.5 | 170 MiB |
+| Many queries, k=1 | 13.3, 12.0 | 16.9, 14.6 | 38.8, 34.4 | 39.8, 37.9 | 390 MiB |
+
+The aim was 0.6 of the floor. Few queries are at it, and many queries miss it: their time is the kernel's, which the
+floor shares. The scan itself is 39% and 29% of the two profiles.
+
+## What is left
+
+1. With many queries and a tiny base, each query's own preparing, ranking and exact scores take more than its scan.
+2. Under `--exclude`, or in a join that probes, streamed queries are read twice.
+3. Without a cluster the records of the blocks take 4 kB each, so very many queries in very little memory can still be
+   refused.

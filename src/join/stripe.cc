@@ -137,6 +137,8 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                    .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
                    .prune = !plan.spec().tuning().no_prune()};
   if (std::isfinite(ThresholdOf(plan.spec()))) input.expected_threshold = ThresholdOf(plan.spec());
+  if (!plan.has_approx() && plan.spec().match_on().empty())
+    input.expected_shards = std::max<uint64_t>(1, ExpectedMatches(plan.base()) / labels_->num_rows());
   std::vector<size_t> slot_of_piece;
   for (size_t slot = 0; slot < loaded.size(); ++slot) {
     if (loaded[slot]->num_rows() == 0) continue;

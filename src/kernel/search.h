@@ -58,6 +58,7 @@ struct ShardInput {
   uint32_t expected_k = 20;
   uint64_t expected_queries = 0;             // Over the shard's life; it decides how much preparing pays.
   double expected_share = 1;                 // Of the rows that one query meets; below 1 with probes.
+  uint64_t expected_shards = 1;              // That a query meets, each with the floors of those before.
   bool prune = true;                         // False multiplies every dimension of every pair.
   std::optional<double> expected_threshold;  // A merit that no floor will be below.
   kernel::CommonSpaces* common_spaces = nullptr;

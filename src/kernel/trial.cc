@@ -9,21 +9,24 @@ namespace nearjoin::kernel {
 namespace {
 
 // Searches for a few of the shard's own rows, to see how many pairs the 8-bit filter leaves.
-bool FiltersPoorly(const PreparedShard& shard) {
+bool FiltersPoorly(const PreparedShard& shard, const ShardInput& input) {
+  // Floors do little where the filter cannot tell the rows apart.
+  constexpr double kLeastShare = 1.0 / 8;
   Pool pool;
   const Sample sample = shard.base.Draw(kTrialQueries);
   HitTable table(sample.matrix.rows, std::min(shard.preparation.hits, shard.base.rows() - 1) + 1,
                  Filling::kDense, /*capped=*/false, pool);
   const SearchCounts work = FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
   const uint64_t needed = sample.matrix.rows * table.room().k;
-  return work.rescored > needed + work.pairs / kPairsPerRescoring;
+  const double share = std::max(kLeastShare, ShareScoredWithFloors(input));
+  return work.rescored > needed + work.pairs / kPairsPerRescoring / share;
 }
 
 }  // namespace
 
 std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
   auto shard = std::make_unique<PreparedShard>(input, pool);
-  if (shard->preparation.trial && Pays("widening", FiltersPoorly(*shard))) {
+  if (shard->preparation.trial && Pays("widening", FiltersPoorly(*shard, input))) {
     // Searches leave caches that go by berth, and wide codes have other berths, so nothing is kept.
     const Preparation wide = shard->preparation.Widened();
     shard.reset();

@@ -379,6 +379,8 @@ class Model {
     // One thread writes most of a part. Where that is much of the work, every thread needs a block.
     if (workers == 1 && layout.passes() == 1 && 8 * WritingSeconds() > QuerySeconds(layout, workers))
       layout.set_blocks_per_worker(std::max(layout.blocks_per_worker(), fleet_.threads()));
+    // One thread reads a block of streamed queries.
+    if (shape_.streams_queries) layout.set_blocks_per_worker(std::max(4U, memory_.reads + 1));
     layout.set_tiles_per_worker(2);
     layout.set_tiles_per_block(std::max(kTilesInFlight / layout.blocks_per_worker(), 16U));
     if (!nearjoin::SizeBlocks(memory_, WantedBlockRows(layout, workers), layout)) return false;

@@ -13,7 +13,7 @@ namespace {
 // Where the tables could wait on scratch, only one that is so many times the other's size streams. It also
 // does not if the other has more rows than these, since sorting it into lists then pays by what it prunes.
 constexpr double kLopsided = 8;
-constexpr uint64_t kMostScanningQueries = 1 << 14;
+constexpr uint64_t kMostScanningQueries = 1 << 13;
 constexpr uint64_t kMostRowsOfSmallBase = 1 << 16;
 // Nor do the winners' carried columns wait in memory unless they could be far longer than the average.
 constexpr double kCarriedMargin = 64;

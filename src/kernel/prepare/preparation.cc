@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/arithmetic.h"
 #include "base/choices.h"
@@ -76,6 +77,11 @@ bool AreHitsRare(const ShardInput& input) {
   return 16 * (seekers - count_seekers()) < seekers;
 }
 
+double ShareScoredWithFloors(const ShardInput& input) {
+  const auto shards = static_cast<double>(input.expected_shards);
+  return (1 + std::log(shards)) / shards;
+}
+
 Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_t threads) {
   const uint32_t rows = base.rows();
   const uint32_t dims = base.dims();
@@ -88,7 +94,8 @@ Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_
   preparation.by_length = input.metric != Metric::kCosine && input.expected_share >= 1 &&
                           Pays("length classes", queries_per_row >= 200);
   preparation.wide =
-      !input.force_staircase && Pays("wide codes", rows <= SurelyWideRows(dims, preparation.hits));
+      !input.force_staircase &&
+      Pays("wide codes", rows <= ShareScoredWithFloors(input) * SurelyWideRows(dims, preparation.hits));
   if (preparation.wide) return preparation;
   preparation.trial = rows <= kMostTrialRows && input.lists == 0 && Pays("trial", queries_per_row >= 2000);
   preparation.cluster = Pays("clustered cells", queries_per_row >= 1500);

@@ -13,6 +13,9 @@ namespace nearjoin::kernel {
 inline constexpr uint64_t kPairsPerRescoring = 40;
 inline constexpr uint64_t kMostTrialRows = 32768;
 
+// The share of a search's float64 scores that is left, on average, once floors come from other shards.
+double ShareScoredWithFloors(const ShardInput& input);
+
 struct Preparation {
   static Preparation For(const ShardInput& input, const Vectors& base, size_t threads);
   // The most rows that may get wide codes.

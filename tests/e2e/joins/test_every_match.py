@@ -100,3 +100,11 @@ def test_verify_misses_no_match(nearjoin, tmp_path):
     rows = pq.read_table(tmp_path / "out.parquet")
     pq.write_table(rows.filter(pc.field("rank") < 11_000), tmp_path / "out.parquet")
     nearjoin.run("verify", *options, *ALL, code=WRONG_RESULT)
+
+
+def test_a_crowded_block_in_passes_is_refused_until_blocks_are_smaller(nearjoin, tmp_path):
+    join = write_inputs(tmp_path, crowd(1000, 1000, seed=1), crowd(4000, 2000, seed=2), row_group_size=2000)
+    join += [*ALL, "--min-score", 0.9, "--passes", 2, "--threads", 1]
+    assert "--block-rows" in run_within(nearjoin, 200, *join, code=USAGE).stderr
+    report = json.loads(run_within(nearjoin, 200, *join, "--block-rows", 10, "--json").stdout)
+    assert report["result_rows"] == 2_000_000
