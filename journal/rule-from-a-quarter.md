@@ -22,6 +22,9 @@ held-out ones everywhere. The rule is a finding before the tally. Only the commi
 | If the quarter misleads | The task's receipt asks for a revision that calibrates on all rows | A second rule within one plan would have to tell apart every tile, waypoint and part. A revision does that already. It reads the base again, unless the stripes are whole |
 | From which size | 64 GiB | It costs CPU, and gains only where workers wait for the store |
 
+On four workers whose reads were slowed, so that 1.3M rows took until 22.5 s, the rule was known at 7.5 s, and its check ended 0.2 s after the last read. From all rows, the rule came 0.9 s after it.
+Where the reading keeps the cores busy, the answers queue behind it and nothing is gained. No fleet has run this yet.
+
 ## Recall and cost
 
 60,000 queries at k = 20 and a recall of 0.95, with the true recall of 4,000 by an exact join. The quarter was forced.
@@ -57,7 +60,7 @@ One thread answered 7,216 queries on 590,000 rows, and 973 on 2.5M, at 256 dimen
 | Of about 24,000 | 11.7 | |
 | Those, with narrow codes once there are floors | 10.7 | 8.4 |
 
-The aim was 8 s. About 4 s are the int8 products themselves, and much of the rest is fresh pages for each chunk. All of it falls in the time that the worker waits for the store.
+The aim was 8 s. By the profile, about 4 s are the int8 products themselves, and much of the rest is fresh pages for each chunk. It should all fall in the time that the worker waits for the store.
 
 ## What is left
 

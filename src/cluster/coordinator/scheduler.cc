@@ -572,7 +572,9 @@ JobStatus Scheduler::Status() const {
   } else if (LacksWorkers()) {
     SetWaitingForWorkers(status, plan_);
   } else if (status.activity().empty() && !board_.active().empty()) {
-    const Step& step = StepAt(plan_, board_.active().front());
+    // A step that overlaps another goes on in the background.
+    const auto is_background = [&](uint32_t number) { return StepAt(plan_, number).has_overlaps(); };
+    const Step& step = StepAt(plan_, std::ranges::min(board_.active(), {}, is_background));
     status.set_activity(placement_->HoldsUp(step) ? "loading the base" : step.activity());
   }
   return status;

@@ -19,6 +19,14 @@ def phases_of(report, activity):
     return [phase for phase in report["timeline"] if phase["activity"] == activity]
 
 
+def plan_of(cluster, job_id):
+    return json.loads(next(cluster.file.parent.rglob(f"{job_id}/plan.json")).read_text())
+
+
+def rows_of(ranges):
+    return np.concatenate([each.get("first", 0) + np.arange(each["count"]) for each in ranges])
+
+
 def test_readers_and_stripes_learn_the_same_rule(nearjoin, cluster, tmp_path):
     (queries, hot), (base, _) = clustered(QUERIES, 0.2, seed=1), clustered(BASE_ROWS, 0.08, seed=2)
     join = [*approx_join(tmp_path, queries, base), *ON_QUARTER]
@@ -37,15 +45,28 @@ def test_readers_and_stripes_learn_the_same_rule(nearjoin, cluster, tmp_path):
         assert read_rows(tmp_path / "out") == rows
 
 
+def test_the_rule_does_not_wait_for_the_last_read(nearjoin, cluster, tmp_path):
+    join = approx_join(tmp_path, clustered(QUERIES, 0, seed=1)[0], clustered(BASE_ROWS, 0, seed=2)[0])
+    nearjoin.run(*join, *ON_QUARTER, "--cluster", cluster.file, "--stripe-by", "lists", "--job-id", "early")
+    plan = plan_of(cluster, "early")
+    awaited = []
+    for step in plan["steps"]:
+        awaited.append({step.get("kind")}.union(*(awaited[earlier] for earlier in step.get("after", []))))
+    kinds = [step.get("kind") for step in plan["steps"]]
+    assert not awaited[kinds.index("CALIBRATE")] & {"READ_BASE", "ANSWER_HELD_OUT"}
+    assert not awaited[kinds.index("SCORE")] & {"ANSWER_HELD_OUT", "CHECK_RECALL"}
+    first_chunks = plan["chunks"][: plan["steps"][kinds.index("ANSWER_QUARTER")]["tasks"]]
+    assert sorted(rows_of(first_chunks)) == list(rows_of(plan["approx"]["quarter"]))
+
+
 def test_a_quarter_that_flatters_costs_no_recall(nearjoin, cluster, tmp_path):
     random = np.random.default_rng(0)
     queries, base = random.standard_normal((QUERIES, DIMS)), random.standard_normal((BASE_ROWS, DIMS))
     on_cluster = ["--cluster", cluster.file, "--stripe-by", "lists"]
     nearjoin.run(*approx_join(tmp_path, queries, base), *ON_QUARTER, *on_cluster, "--job-id", "survey")
-    plan = json.loads(next(cluster.file.parent.rglob("survey/plan.json")).read_text())
-    quarter = [piece.get("first", 0) + np.arange(piece["count"]) for piece in plan["approx"]["quarter"]]
+    quarter = rows_of(plan_of(cluster, "survey")["approx"]["quarter"])
     # Each query's best rows in the quarter are its copies, which any rule finds.
-    base[random.choice(np.concatenate(quarter), 2 * QUERIES, replace=False)] = np.repeat(queries, 2, axis=0)
+    base[random.choice(quarter, 2 * QUERIES, replace=False)] = np.repeat(queries, 2, axis=0)
     join = [*approx_join(tmp_path, queries, base), "--metric", "dot", "--lists", 400]
     nearjoin.run(*join, "--calibrate-on", "all")
     rows = read_rows(tmp_path / "out")
