@@ -160,8 +160,8 @@ TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
   EXPECT_GT(adopted, 20);
 }
 
-// The best rows of far queries are the few at the near edge of a cell. They are picked from its panels, and
-// only their columns are unpacked.
+// The best rows of far queries are the few at the near edge of a cell. Beyond their prefixes, they are
+// picked from its panels.
 TEST(Staircase, FarQueriesNeedFewRows) {
   for (const uint32_t dims : {7, 50, 130}) {
     for (const size_t rows : {61, 1001, 5003}) {

@@ -31,7 +31,7 @@ MatrixXd RandomOrthogonal(Index size) {
 // `energies` are those of the principal directions, strongest first.
 std::vector<Prefix> PrefixesFor(const VectorXd& energies) {
   std::vector<Prefix> prefixes;
-  for (const int thirty_seconds : {2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 23, 26}) {
+  for (const int thirty_seconds : {4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 23, 26}) {
     const auto dims = static_cast<uint32_t>(RoundUp(DivideUp(energies.size() * thirty_seconds, 32), 4));
     if (dims >= energies.size() || (!prefixes.empty() && prefixes.back().dims == dims)) continue;
     const double deviation = energies.head(dims).norm() / energies.head(dims).sum();

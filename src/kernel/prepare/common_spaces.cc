@@ -15,13 +15,16 @@ constexpr size_t kSampledPairs = 128;
 constexpr size_t kMostTried = 4;
 
 struct Fit {
-  // Another scale or origin could cost the points their digits.
+  // Another scale could cost the points their digits, and so could another origin. But their drift stays far
+  // below the codes' error until they are many times as long as their differences.
   bool IsNearly(const Fit& own) const {
-    return head_share >= 0.95 * own.head_share && squares < 4 * own.squares && 4 * squares > own.squares;
+    return head_share >= 0.95 * own.head_share && differences <= 4 * own.differences &&
+           4 * differences >= own.differences && squares < std::max(4 * own.squares, 400 * differences);
   }
 
-  // Both are sums over the sample.
-  double head_share = 0;  // Of the differences within a cell, which are what a staircase multiplies.
+  // All are sums over the sample.
+  double head_share = 0;   // Of the differences within a cell, which are what a staircase multiplies.
+  double differences = 0;  // Squared.
   double squares = 0;
 };
 
@@ -49,6 +52,7 @@ Fit FitOf(const Space& space, const Vectors& base, std::span<const uint32_t> pai
       all += std::pow(point[dim] - point[stride + dim], 2);
       if (dim < stride / 4) head = all;
     }
+    fit.differences += all;
     if (all > 0) fit.head_share += head / all;
   }
   return fit;

@@ -215,6 +215,18 @@ class Packer {
     }
   }
 
+  int32_t SquaresOf(const uint8_t* code) const {
+    const Ints d;
+    const auto zero_point = hn::Set(d, ZeroPoint(space_));
+    auto squares = hn::Zero(d);
+    for (size_t dim = 0; dim < stride_; dim += kLanes) {
+      const auto codes =
+          hn::Sub(hn::PromoteTo(d, hn::Load(hn::Rebind<uint8_t, Ints>(), code + dim)), zero_point);
+      squares = hn::MulAdd(codes, codes, squares);
+    }
+    return hn::ReduceSum(d, squares);
+  }
+
   void PackPanel(uint32_t panel) {
     const std::span<const uint64_t> indices = IndicesOf(panel);
     Measures most = measures_[indices[0]];
@@ -248,7 +260,9 @@ class Packer {
         std::memcpy(codes + (group * indices.size() + berth) * kGroupBytes, bytes + group * kGroupBytes,
                     kGroupBytes);
       }
-      if (prefixes <= 1) continue;
+      if (prefixes == 0) continue;
+      out_.code_squares[cell_->first_berth + panel * kPanelRows + berth] = SquaresOf(bytes);
+      if (prefixes == 1) continue;
       float heads[kMostPrefixes];
       float tails[kMostPrefixes];
       SplitLengths(errors_.data(), stride_, space_.prefixes(), heads, tails);
@@ -409,6 +423,7 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
     signs.berth_of_row = Array<uint32_t>(base.rows());
   }
   row_of_berth = Array<uint32_t>(next.first_berth + kPanelRows);
+  code_squares = Array<int32_t>(space.prefixes().empty() ? 0 : row_of_berth.size());
   for (Array<float>* by_panel : {&scales, &inverse_scales, &radii, &residuals}) {
     *by_panel = Zeros(next.first_panel);
   }
@@ -433,7 +448,7 @@ uint64_t PackedSigns::BytesFor(uint64_t rows, uint64_t cells, size_t stride) {
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {
   const uint64_t stride = StrideOf(dims);
-  const uint64_t per_row = RoundUp(dims, kGroupBytes) + 16;
+  const uint64_t per_row = RoundUp(dims, kGroupBytes) + 20;
   const uint64_t per_cell = sizeof(PackedCell) + sizeof(CellPrefixes) + kCacheLine + stride * sizeof(float);
   const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
   const uint64_t per_thread =

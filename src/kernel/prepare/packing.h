@@ -125,7 +125,8 @@ struct PackedBase {
 
   Array<uint32_t> row_of_berth;  // The first of its copies in row order.
   std::array<Array<float>, kAnchors> biases;
-  Array<uint32_t> next_copy;  // By row: the next in row order with the same values and cell, or kNoCopy.
+  Array<int32_t> code_squares;  // The squared length of each code, if anything is screened.
+  Array<uint32_t> next_copy;    // By row: the next in row order with the same values and cell, or kNoCopy.
 
   PackedSigns signs;
 };

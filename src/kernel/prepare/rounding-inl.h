@@ -49,13 +49,25 @@ inline constexpr float kWideCodeLength = 32000;
 // The root of a float32 sum of squares, with room for the squares that underflowed.
 HWY_INLINE float Length(float squares) { return std::sqrt(squares) + 0x1p-60F; }
 
-HWY_INLINE float Product(const float* a, const float* b, size_t stride) {
+// add(dim, sums) adds the terms of kLanes dims. Four sums take turns, so that none waits for the last.
+HWY_INLINE float SumOver(size_t stride, const auto& add) {
   const Floats d;
-  auto sums = hn::Zero(d);
-  for (size_t dim = 0; dim < stride; dim += kLanes) {
-    sums = hn::MulAdd(hn::Load(d, a + dim), hn::Load(d, b + dim), sums);
+  hn::Vec<Floats> sums[4] = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
+  size_t dim = 0;
+#pragma nounroll
+  for (; dim + 4 * kLanes <= stride; dim += 4 * kLanes) {
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) sums[i] = add(dim + i * kLanes, sums[i]);
   }
-  return hn::ReduceSum(d, sums);
+#pragma nounroll
+  for (; dim < stride; dim += kLanes) sums[0] = add(dim, sums[0]);
+  return hn::ReduceSum(d, hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3])));
+}
+
+HWY_INLINE float Product(const float* a, const float* b, size_t stride) {
+  return SumOver(stride, [&](size_t dim, auto sums) HWY_ATTR {
+    return hn::MulAdd(hn::Load(Floats(), a + dim), hn::Load(Floats(), b + dim), sums);
+  });
 }
 
 HWY_INLINE void Subtract(const float* a, const float* b, size_t stride, float* difference) {
@@ -65,14 +77,13 @@ HWY_INLINE void Subtract(const float* a, const float* b, size_t stride, float* d
   }
 }
 
-HWY_INLINE float SquaredDistance(const float* a, const float* b, size_t stride) {
-  const Floats d;
-  auto sums = hn::Zero(d);
-  for (size_t dim = 0; dim < stride; dim += kLanes) {
-    const auto difference = hn::Sub(hn::Load(d, a + dim), hn::Load(d, b + dim));
-    sums = hn::MulAdd(difference, difference, sums);
-  }
-  return hn::ReduceSum(d, sums);
+// Also writes a - b to `difference`, unless that is null.
+HWY_INLINE float SquaredDistance(const float* a, const float* b, size_t stride, float* difference = nullptr) {
+  return SumOver(stride, [&](size_t dim, auto sums) HWY_ATTR {
+    const auto some = hn::Sub(hn::Load(Floats(), a + dim), hn::Load(Floats(), b + dim));
+    if (difference != nullptr) hn::Store(some, Floats(), difference + dim);
+    return hn::MulAdd(some, some, sums);
+  });
 }
 
 // The mean of enough of point_of(0) .. point_of(count - 1).

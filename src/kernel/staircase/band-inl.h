@@ -7,13 +7,12 @@
 #endif
 
 #include <algorithm>
-#include <bitset>
 #include <cstring>
 #include <span>
 
 #include "base/choices.h"
 #include "kernel/prepare/prepared_shard.h"
-#include "kernel/staircase/read_ahead.h"
+#include "kernel/staircase/query_groups.h"
 #include "kernel/staircase/rungs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -37,6 +36,7 @@ struct Band {
     centre = &packed.centres[number * shard.space.stride()];
     panels = &packed.codes[cell->first_code + first_panel * kPanelRows * packed.groups * kGroupBytes];
     biases = &packed.biases[kCentre][cell->first_berth + first_panel * kPanelRows];
+    code_squares = &packed.code_squares[cell->first_berth + first_panel * kPanelRows];
     row_of_berth = &packed.row_of_berth[cell->first_berth + first_panel * kPanelRows];
   }
 
@@ -51,69 +51,67 @@ struct Band {
   float residual = 0;  // Likewise.
   const uint8_t* panels = nullptr;
   const float* biases = nullptr;
+  const int32_t* code_squares = nullptr;
   const uint32_t* row_of_berth = nullptr;
 };
 
-// The band that one thread is meeting. Its codes are turned into rows only once picking them from the panels
-// has cost as much, since a far band is asked for few.
+// The band that one thread is meeting. A far band is asked only for a short prefix and a few whole rows, so
+// its codes are measured, and turned into rows, no further than they are needed.
 class OpenBand : public Band {
  public:
   OpenBand(const PreparedShard& shard, std::span<const uint32_t> rungs)
-      : row_stride(RoundUp(shard.space.stride(), kCacheLine)),
+      : row_stride(OddLines(shard.space.stride())),
         shard_(shard),
         rungs_(rungs),
         most_rows_(RoundUp(MostCellRows(shard.space.stride()), kPanelRows)),
         rows_(most_rows_ * row_stride),
         tails_(rungs.size() * most_rows_) {}
 
-  HWY_NOINLINE void Open(const Band& band, ReadAhead& ahead) {
+  void Open(const Band& band) {
     if (band.panels == panels) return;
     Band::operator=(band);
-    unpacked_.reset();
-    is_unpacked_ = false;
-    picks_left_ = size_t{size} * shard_.packed.groups / kUnpackedPerPick;
-    for (size_t first = 0; first < size; first += kLanes) {
-      ahead.Fetch(kLanes);
-      MeasureRungs(shard_.space, CodesFrom(first), rungs_, [&](size_t rung, auto tails, auto) {
-        hn::Store(tails, Floats(), &tails_[rung * most_rows_ + first]);
-      });
+    measured_rungs_ = unpacked_groups_ = 0;
+    picks_left_ = size / kUnpackedPerPick;
+  }
+
+  // Makes tails() and mean_tails valid for a rung, as they are for the one before.
+  HWY_INLINE void Measure(size_t rung) {
+    if (rung < measured_rungs_) return;
+    ++measured_rungs_;
+    const int32_t* before = rung == 0 ? code_squares : tails(rung - 1);
+    const size_t first = rung == 0 ? 0 : rungs_[rung - 1] / kGroupBytes;
+    for (size_t berth = 0; berth < size; berth += kLanes) {
+      const CodeSums sums = SumCodes(shard_.space, CodesFrom(berth, 0, rungs_[rung] / kGroupBytes), first);
+      hn::Store(hn::Sub(hn::LoadU(Ints(), before + berth), sums.squares), Ints(), tails(rung) + berth);
     }
-    for (size_t rung = 0; rung < rungs_.size(); ++rung) mean_tails[rung] = MeanOf(tails(rung), size);
+    mean_tails[rung] = MeanOf(tails(rung), size);
   }
 
-  // Announces that so many groups of codes will be wanted. Unpacks the band if picking them costs too much.
-  HWY_INLINE void Expect(size_t picks) {
-    if (is_unpacked_) return;
-    if (Pays("picked rows", picks < picks_left_)) {
-      NoteShortcut("picked rows", picks > 0);
-      picks_left_ -= std::min(picks, picks_left_);
-      return;
-    }
-    for (size_t berth = 0; berth < size; berth += kLanes) Unpack(berth);
-    is_unpacked_ = true;
+  // Makes every code() valid over so many dims.
+  HWY_INLINE void Unpack(size_t dims) {
+    if (dims > unpacked_groups_ * kGroupBytes) UnpackMore(RoundUp(dims, kCacheLine) / kGroupBytes);
   }
 
-  // Makes code() valid for a berth.
-  HWY_INLINE void Unpack(size_t berth) {
-    if (!unpacked_[berth / kLanes]) UnpackColumn(berth / kLanes);
-  }
-
-  // Copies some groups of a berth's code to a place in a whole panel.
-  HWY_INLINE void Pick(size_t berth, size_t first_group, size_t end_group,
-                       uint8_t* HWY_RESTRICT place) const {
-    const TileRows from = CodesFrom(berth);
+  // Makes code() valid over all dims, for the berths under the mask.
+  HWY_INLINE void UnpackRows(std::span<const uint32_t> berths, uint32_t mask) {
+    const size_t groups = shard_.packed.groups;
+    if (unpacked_groups_ >= groups) return;
+    if (!Pays("picked rows", berths.size() <= picks_left_)) return Unpack(rungs_.back());
+    NoteShortcut("picked rows");
+    picks_left_ -= std::min(berths.size(), picks_left_);
+    for (const uint32_t berth : berths) {
+      const TileRows from = CodesFrom(berth & mask, unpacked_groups_, groups);
+      uint8_t* HWY_RESTRICT to = code(berth & mask) + unpacked_groups_ * kGroupBytes;
 #pragma clang loop vectorize(disable) unroll_count(4)
-    for (size_t group = first_group; group < std::min(end_group, from.groups); ++group) {
-      std::memcpy(place + group * kPanelRows * kGroupBytes, from.codes + group * from.width * kGroupBytes,
-                  kGroupBytes);
+      for (size_t group = 0; group < from.groups; ++group)
+        std::memcpy(to + group * kGroupBytes, from.codes + group * from.width * kGroupBytes, kGroupBytes);
     }
   }
 
-  bool is_unpacked() const { return is_unpacked_; }
-  // Followed by zeros from the points' stride to row_stride.
-  const uint8_t* code(size_t berth) const { return &rows_[berth * row_stride]; }
+  // Its padding may be anything.
+  uint8_t* code(size_t berth) const { return &rows_[berth * row_stride]; }
   // By berth: the squared length of a code beyond the prefix.
-  const float* tails(size_t rung) const { return &tails_[rung * most_rows_]; }
+  int32_t* tails(size_t rung) const { return &tails_[rung * most_rows_]; }
 
   const size_t row_stride;
   float mean_tails[kMostRungs] = {};
@@ -121,27 +119,28 @@ class OpenBand : public Band {
  private:
   static constexpr size_t kUnpackedPerPick = 12;
 
-  HWY_INLINE TileRows CodesFrom(size_t berth) const {
-    const size_t groups = shard_.packed.groups;
+  HWY_INLINE TileRows CodesFrom(size_t berth, size_t first_group, size_t end_group) const {
     const size_t start = berth / kPanelRows * kPanelRows;
-    return {panels + (start * groups + berth - start) * kGroupBytes,
-            std::min<size_t>(kPanelRows, size - start), groups};
+    const size_t width = std::min<size_t>(kPanelRows, size - start);
+    return {panels + (start * shard_.packed.groups + first_group * width + berth - start) * kGroupBytes,
+            width, end_group - first_group};
   }
 
-  HWY_NOINLINE void UnpackColumn(size_t column) {
-    unpacked_[column] = true;
-    uint8_t* rows = &rows_[column * kLanes * row_stride];
-    if (shard_.space.stride() < row_stride) std::fill_n(rows, kLanes * row_stride, 0);
-    FromPanel(CodesFrom(column * kLanes), rows, row_stride);
+  HWY_NOINLINE void UnpackMore(size_t groups) {
+    const size_t end = std::min<size_t>(groups, shard_.packed.groups);
+    for (size_t berth = 0; berth < size; berth += kLanes)
+      FromPanel(CodesFrom(berth, unpacked_groups_, end), code(berth) + unpacked_groups_ * kGroupBytes,
+                row_stride);
+    unpacked_groups_ = groups;
   }
 
   const PreparedShard& shard_;
   const std::span<const uint32_t> rungs_;
   const size_t most_rows_;
   Array<uint8_t> rows_;
-  Array<float> tails_;
-  std::bitset<kMostCellRows / kLanes> unpacked_;  // By column.
-  bool is_unpacked_ = false;
+  Array<int32_t> tails_;
+  size_t measured_rungs_ = 0;
+  size_t unpacked_groups_ = 0;
   size_t picks_left_ = 0;
 };
 

@@ -23,12 +23,11 @@ class Climber {
   static constexpr size_t kQueries = Form::kMatrix ? MatrixTile::kCodes : kTileQueries;
 
   Climber(const QueryGroups& groups, const Steps& steps, OpenBand& band, TopKState& top_k,
-          Collector& collector, ReadAhead& ahead)
+          Collector& collector)
       : space_(top_k.shard().space),
         groups_(groups),
         steps_(steps),
         band_(band),
-        ahead_(ahead),
         matrix_(Form::kMatrix ? groups.rungs.back() : 0, kMostGroupQueries / MatrixTile::kCodes),
         stride_(space_.stride()),
         most_suspects_(std::min(kMostSuspects, kQueries * (top_k.k() + 40))),
@@ -49,7 +48,6 @@ class Climber {
     floors_ = floors;
     ready_rungs_ = 0;
     PrepareRung(0);
-    band_.Expect(steps_.row_count * rungs_[0].groups);
     for (size_t row = 0, first = 0;; row += kPanelRows) {
       while (first < steps_.query_count && steps_.Reach(first + kQueries - 1) <= row) first += kQueries;
       if (first >= steps_.query_count) break;
@@ -101,7 +99,6 @@ class Climber {
     const uint32_t* queries = kSorted ? steps_.queries : steps_.nearest;
     size_t multiplied = first;
     while (first < last) {
-      ahead_.Fetch(kQueries);
       const Rung& rung = rungs_[panel.rung];
       const PanelRows rows = kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung);
       SuspectRows* end = suspects_.end;
@@ -232,15 +229,7 @@ class Climber {
 
     const size_t first_dim = rung == 0 ? 0 : RoundUp(groups_.rungs[rung - 1], kBlockBytes);
     const size_t end_dim = RoundUp(groups_.rungs[rung], kBlockBytes);
-    const size_t count = std::min<size_t>(kPanelRows, steps_.row_count - first);
-    if (rung > 0) band_.Expect(count * (end_dim - first_dim) / kGroupBytes);
-    if (!band_.is_unpacked()) {
-      for (size_t row = 0; row < count; ++row) {
-        band_.Pick(rows[row] & kBerthMask, first_dim / kGroupBytes, end_dim / kGroupBytes,
-                   &gathered_[row * kGroupBytes]);
-      }
-      return;
-    }
+    band_.Unpack(groups_.rungs[rung]);
     for (size_t row = 0; row < kPanelRows; row += kLanes) {
       const auto berths = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kBerthMask));
       hn::Store(hn::Mul(berths, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
@@ -253,19 +242,20 @@ class Climber {
   HWY_NOINLINE void PrepareRung(size_t rung) {
     if (rung < ready_rungs_) return;
     ++ready_rungs_;
+    band_.Measure(rung);
     // The product of two tails is at most a weighted mean of their squares, and nearest to it at these
     // weights.
     const float ratio = std::sqrt((band_.mean_tails[rung] + 1) / (group_->mean_tails[rung] + 1));
     query_weights_[rung] = 0.5F * (1 + space_.rounding()) * ratio;
 
     const Floats d;
-    const float* tails = band_.tails(rung);
+    const int32_t* tails = band_.tails(rung);
     const float* terms = steps_.row_terms;
     const auto weight = hn::Set(d, 0.5F * (1 + space_.rounding()) / ratio);
     const auto largest = hn::Set(d, steps_.line->largest_row_term);
     const auto per_unit = hn::Set(d, 1 / (group_->scale * band_.scale));
     for (size_t i = 0, size = band_.size; i < size; i += kLanes) {
-      const auto start = hn::MulAdd(hn::Load(d, tails + i), weight,
+      const auto start = hn::MulAdd(hn::ConvertTo(d, hn::Load(Ints(), tails + i)), weight,
                                     hn::Mul(hn::Sub(hn::Load(d, terms + i), largest), per_unit));
       hn::Store(
           hn::ConvertInRangeTo(Ints(), hn::Clamp(start, hn::Set(d, kLowestStart), hn::Set(d, kHighestStart))),
@@ -280,7 +270,7 @@ class Climber {
   HWY_INLINE void SetThresholds(size_t rung) {
     const Floats d;
     const Ints di;
-    const float* tails = &groups_.tails[rung][group_->first_berth];
+    const int32_t* tails = &groups_.tails[rung][group_->first_berth];
     const int32_t* offsets = &groups_.offsets[rung][group_->first_berth];
     const float* terms = steps_.query_terms;
     const float* floors = floors_;
@@ -289,7 +279,8 @@ class Climber {
     const auto per_unit = hn::Set(d, 1 / (group_->scale * band_.scale));
     for (size_t i = 0, size = group_->size; i < size; i += kLanes) {
       const auto needed = hn::Sub(hn::Load(d, floors + i), hn::Add(hn::Load(d, terms + i), shared));
-      const auto sum = hn::NegMulAdd(hn::Load(d, tails + i), weight, hn::Mul(needed, per_unit));
+      const auto sum =
+          hn::NegMulAdd(hn::ConvertTo(d, hn::Load(Ints(), tails + i)), weight, hn::Mul(needed, per_unit));
       const auto whole = hn::ConvertInRangeTo(
           di, hn::Clamp(sum, hn::Set(d, -kHighestThreshold), hn::Set(d, kHighestThreshold)));
       // Both conversions may have rounded the wrong way.
@@ -302,7 +293,6 @@ class Climber {
   const QueryGroups& groups_;
   const Steps& steps_;
   OpenBand& band_;
-  ReadAhead& ahead_;
   MatrixTile matrix_;
   const size_t stride_;
   const size_t most_suspects_;

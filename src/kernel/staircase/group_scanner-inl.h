@@ -41,7 +41,7 @@ class GroupScanner {
         collector_(top_k_),
         band_(shard_, groups_.rungs),
         steps_(groups_, Climber<Form>::kQueries),
-        climber_(groups_, steps_, band_, top_k_, collector_, ahead_),
+        climber_(groups_, steps_, band_, top_k_, collector_),
         most_berths_(std::min(kBatchBerths + kMostGroupQueries, groups_.query_of_berth.size())),
         floors_(most_berths_),
         homes_(most_berths_),
@@ -71,12 +71,8 @@ class GroupScanner {
     const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 0;
     float scanner_cost = 0;
-    // Each cell is read from memory, so a clear gain ends the sampling. The first few lie far apart.
-    size_t met = 0;
-    for (; met < count && (met < DivideUp(count, 4) || kClearGain * cost >= scanner_cost); ++met) {
-      const size_t i = met * 53 % count;
-      const uint32_t cell = (i * cells + Hash(number, i) % cells) / count;
-      if (!shard_.packed.cells[cell].filtered) continue;
+    const auto add = [&](uint32_t cell) HWY_ATTR {
+      if (!shard_.packed.cells[cell].filtered) return;
       float scanner_dims = 0;
       for (const uint32_t query : sampled) {
         const VisitCost visit = CostOfVisit(top_k_, query, cell);
@@ -86,6 +82,17 @@ class GroupScanner {
       cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].berths);
       ForEachStaircase({&cell, 1}, Skip::kNone,
                        [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
+    };
+    // Each cell is read from memory, so a clear gain ends the sampling. One at the nearest cell does so at
+    // once.
+    add(staircase_.NearestCell(number));
+    if (kClearGain * cost < scanner_cost)
+      return {cost * static_cast<float>(cells), scanner_cost * static_cast<float>(cells)};
+    cost = scanner_cost = 0;
+    size_t met = 0;
+    for (; met < count && (met < DivideUp(count, 4) || kClearGain * cost >= scanner_cost); ++met) {
+      const size_t i = met * 53 % count;  // The first few lie far apart.
+      add((i * cells + Hash(number, i) % cells) / count);
     }
     const float scale = static_cast<float>(cells) / static_cast<float>(met);
     return {scale * cost, scale * scanner_cost};
@@ -144,7 +151,12 @@ class GroupScanner {
     const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 1e5F + (1500 + 15 * dims) * static_cast<float>(steps_.row_count);
     // Only the nearest pairs are left, and they need longer prefixes than the usual one.
-    const float per_pair = (0.35F * dims + 0.7F * scanner_dims) / (MatrixPays() ? 2 : 1) + 10;
+    const float longer = 0.35F * dims + 0.7F * scanner_dims;
+    // Both sides are centred, so its prefixes rule out more than a visit's.
+    const float per_pair = (MatrixPays()               ? longer / 2
+                            : groups_.rungs.size() > 1 ? std::min(longer, 0.8F * dims)
+                                                       : longer) +
+                           10;
     const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
       const bool coarse = steps_.line->IsCoarseFor(floors_[query & kBerthMask]);
@@ -164,7 +176,7 @@ class GroupScanner {
       if (!shard_.packed.cells[cell].filtered) MeetUnfiltered(cell, skip);
     }
     ForEachStaircase(cells, skip, [&](const Entry& entry, const Band& band) {
-      band_.Open(band, ahead_);
+      band_.Open(band);
       climber_.Climb(groups_.groups[entry.group], &floors_[entry.berth]);
     });
   }
@@ -188,10 +200,7 @@ class GroupScanner {
     size_t count = 0;
     const auto flush = [&] {
       for (size_t entry = 0; entry < entries_.size(); ++entry) ProjectQueries(entry, {bands, count});
-      for (size_t place = 0; place < count; ++place) {
-        if (skip == Skip::kNear) ahead_.Expect(CodesFrom(bands[place]));
-        MeetBand(bands[place], place, skip, take);
-      }
+      for (size_t place = 0; place < count; ++place) MeetBand(bands[place], place, skip, take);
       count = 0;
     };
     for (const uint32_t number : cells) {
@@ -203,14 +212,6 @@ class GroupScanner {
       }
     }
     if (count > 0) flush();
-  }
-
-  // Up to the end of the next cell.
-  std::span<const uint8_t> CodesFrom(const Band& band) const {
-    const PackedBase& packed = shard_.packed;
-    const size_t after = band.cell_number + 2;
-    return {band.panels, packed.codes.data() + (after < packed.cells.size() ? packed.cells[after].first_code
-                                                                            : packed.codes.size())};
   }
 
   // `place` is that of a band among those that the queries are projected for.
@@ -231,7 +232,7 @@ class GroupScanner {
     }
     Project<Form>(
         {groups_.panels_of(group), RoundUp(group.size, kPanelRows), stride / kGroupBytes, group.scale},
-        stride, {onto, bands.size()}, ahead_);
+        stride, {onto, bands.size()});
   }
 
   template <typename Take>
@@ -260,7 +261,7 @@ class GroupScanner {
       }
       if (count == 0) return;
       Project<Form>({band.panels, band.size, groups_.rungs.back() / kGroupBytes, band.scale}, groups_.stride,
-                    {onto, count}, ahead_);
+                    {onto, count});
       for (size_t i = 0; i < count; ++i) {
         if (steps_.Build(meetings[i], band)) take(*entries[i], band);
       }
@@ -273,7 +274,6 @@ class GroupScanner {
   TopKState& top_k_;
   const std::span<const uint32_t> home_of_query_;
   Collector collector_;
-  ReadAhead ahead_;
   OpenBand band_;
   Steps steps_;
   Climber<Form> climber_;

@@ -11,6 +11,7 @@
 #include <array>
 #include <limits>
 #include <span>
+#include <utility>
 
 #include "kernel/staircase/band-inl.h"
 
@@ -44,12 +45,10 @@ HWY_INLINE Line DrawLine(const Space& space, const QueryGroup& group, const floa
   const size_t stride = space.stride();
   float* exact = scratch;
   float* rounded = scratch + stride;
-  Subtract(centre, band.centre, stride, exact);
-  const float squares = Product(exact, exact, stride);
+  const float squares = SquaredDistance(centre, band.centre, stride, exact);
   const float distance = Length(squares);
   const QueryCode code = RoundQuery(space, exact, distance, codes, rounded);
-  Subtract(exact, rounded, stride, rounded);
-  const float length = Length(Product(rounded, rounded, stride));
+  const float length = Length(SquaredDistance(exact, rounded, stride, rounded));
 
   const bool dot = space.metric() == Metric::kDot;
   const float rounding = 2 * space.rounding();
@@ -89,41 +88,44 @@ struct Projection {
   float* values;  // With room for whole panels.
 };
 
-// One panel, whose first code has the number `first`.
+// The panel whose first code has the number `first`.
 template <size_t kLines, typename Form>
-HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, size_t stride,
-                               const Projection* onto, ReadAhead& ahead) {
+HWY_NOINLINE void ProjectPanel(const PanelledCodes& codes, size_t first, size_t stride,
+                               const Projection* onto) {
   constexpr size_t kVectors = kLines == 1 ? 4 : kTileVectors;
-  using Tile = RegisterTile<kLines, kVectors, Form>;
   const Floats d;
+  const uint8_t* panel = codes.panels + first * codes.groups * kGroupBytes;
+  const size_t width = std::min<size_t>(kPanelRows, codes.count - first);
   const int8_t* lines[kLines];
   for (size_t i = 0; i < kLines; ++i) lines[i] = onto[i].line->code.values;
-  for (size_t row = 0; row < panel.width; row += kVectors * kLanes) {
-    ReadAhead in_registers = ahead;
-    const Tile tile(lines, stride, {panel.codes + row * kGroupBytes, panel.width, panel.groups},
-                    [&] { in_registers.Fetch(DivideUp(kLanes, 8)); });
-    ahead = in_registers;
-    Tile::ForEach([&](size_t i, size_t v) {
-      const QueryCode& code = onto[i].line->code;
-      const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), code.offset)));
-      hn::Store(hn::Mul(product, hn::Set(d, code.scale * scale)), d,
-                onto[i].values + first + row + v * kLanes);
-    });
+  // Memory is the limit, so each step fetches as much of the next panel as it reads of this one.
+  const uint8_t* ahead = panel + width * codes.groups * kGroupBytes;
+  constexpr size_t kStepBytes = std::max(kCacheLine, kVectors * kLanes * kGroupBytes);
+  for (size_t row = 0; row < width; row += kVectors * kLanes) {
+    const RegisterTile<kLines, kVectors, Form> tile(
+        lines, stride, {panel + row * kGroupBytes, width, codes.groups},
+        [&] { PrefetchFar(std::exchange(ahead, ahead + kStepBytes), kStepBytes); });
+#pragma unroll
+    for (size_t i = 0; i < kLines; ++i) {
+      const auto offset = hn::Set(Ints(), onto[i].line->code.offset);
+      const auto unit = hn::Set(d, onto[i].line->code.scale * codes.scale);
+      float* values = onto[i].values + first + row;
+#pragma unroll
+      for (size_t v = 0; v < kVectors; ++v)
+        hn::Store(hn::Mul(hn::ConvertTo(d, hn::Sub(tile.sums[i][v], offset)), unit), d, values + v * kLanes);
+    }
   }
 }
 
 // Each panel meets all the lines while it is in the first-level cache.
 template <typename Form>
-HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto,
-                          ReadAhead& ahead) {
+HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
   static constexpr std::array kOnto{ProjectPanel<1, Form>, ProjectPanel<2, Form>, ProjectPanel<3, Form>,
                                     ProjectPanel<4, Form>, ProjectPanel<5, Form>, ProjectPanel<6, Form>};
   const size_t each = DivideUp(onto.size(), DivideUp(onto.size(), kOnto.size()));
   for (size_t first = 0; first < codes.count; first += kPanelRows) {
-    const TileRows panel{codes.panels + first * codes.groups * kGroupBytes,
-                         std::min<size_t>(kPanelRows, codes.count - first), codes.groups};
     for (size_t line = 0; line < onto.size(); line += each)
-      kOnto[std::min(each, onto.size() - line) - 1](panel, first, codes.scale, stride, &onto[line], ahead);
+      kOnto[std::min(each, onto.size() - line) - 1](codes, first, stride, &onto[line]);
   }
 }
 

@@ -50,8 +50,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
 
   const Array<float> offset(stride);
   for (size_t i = 0; i < group.size; ++i) {
-    Subtract(queries.point(members[i]), centre, stride, offset.data());
-    const float squares = Product(offset.data(), offset.data(), stride);
+    const float squares = SquaredDistance(queries.point(members[i]), centre, stride, offset.data());
     out.biases[group.first_berth + i] =
         space.metric() == Metric::kDot ? Product(offset.data(), centre, stride) : -0.5F * squares;
     group.radius = std::max(group.radius, Length(squares));
@@ -64,6 +63,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
     int8_t* code = out.code(group.first_berth + i);
     const Rounded rounded =
         Round(space, offset.data(), group.scale, 0, reinterpret_cast<uint8_t*>(code), offset.data());
+    std::fill(code + stride, code + RoundUp(stride, kCacheLine), 0);
     AppendHalfOffsets(space, code);
     group.residual = std::max(group.residual, rounded.residual);
     group.shrinkage = std::max(group.shrinkage, rounded.shrinkage);
@@ -81,12 +81,16 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
     ToPanel(reinterpret_cast<const uint8_t*>(out.code(group.first_berth)), places, 0, stride,
             ZeroPoint(space), column);
     const size_t berth = group.first_berth + first;
-    MeasureRungs(space, {column, kPanelRows, stride / kGroupBytes}, out.rungs,
-                 [&](size_t rung, auto tails, auto sums) {
-                   hn::Store(tails, Floats(), &out.tails[rung][berth]);
-                   hn::Store(hn::Mul(sums, hn::Set(Ints(), OffsetPerCode(space))), Ints(),
-                             &out.offsets[rung][berth]);
-                 });
+    auto tails = SumCodes(space, {column, kPanelRows, stride / kGroupBytes}, 0).squares;
+    auto offsets = hn::Zero(Ints());
+    for (size_t rung = 0, dims = 0; rung < out.rungs.size(); dims = out.rungs[rung++]) {
+      const CodeSums sums =
+          SumCodes(space, {column, kPanelRows, out.rungs[rung] / kGroupBytes}, dims / kGroupBytes);
+      tails = hn::Sub(tails, sums.squares);
+      offsets = hn::MulAdd(sums.codes, hn::Set(Ints(), OffsetPerCode(space)), offsets);
+      hn::Store(tails, Ints(), &out.tails[rung][berth]);
+      hn::Store(offsets, Ints(), &out.offsets[rung][berth]);
+    }
   }
   for (size_t rung = 0; rung < out.rungs.size(); ++rung) {
     group.mean_tails[rung] = MeanOf(&out.tails[rung][group.first_berth], group.size);
@@ -105,7 +109,7 @@ HWY_EXPORT(RoundGroup);
 
 namespace {
 
-constexpr uint32_t kGroupQueries = 800;
+constexpr uint32_t kGroupQueries = 1200;
 constexpr uint32_t kSampleQueriesPerGroup = 48;
 
 Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
@@ -139,7 +143,7 @@ std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims, bool by_matrix
 QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space,
                          Pool& pool)
     : stride(space.stride()),
-      code_stride(DivideUp(space.vnni() ? stride : 2 * stride, kCacheLine) * kCacheLine),
+      code_stride(OddLines(space.vnni() ? stride : 2 * stride)),
       by_matrix(space.vnni() && UsesAmx() && queries.stored.dims >= MatrixTile::kDepth),
       rungs(RungsFor(space, queries.stored.dims, by_matrix)) {
   Ragged<uint32_t> clusters = Cluster(queries, members, pool);
@@ -189,7 +193,7 @@ uint64_t QueryGroups::MostGroups(uint64_t queries) {
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = StrideOf(dims);
   const uint64_t groups = MostGroups(queries);
-  const uint64_t per_berth = stride + RoundUp(2 * stride, kCacheLine) + 8 * kMostRungs + 24;
+  const uint64_t per_berth = stride + OddLines(2 * stride) + 8 * kMostRungs + 24;
   const uint64_t per_group = kSampleQueriesPerGroup * (8 * stride + 64) + 64 * stride + 512;
   return (queries + groups * kPanelRows) * per_berth + groups * per_group + threads * 8 * stride;
 }

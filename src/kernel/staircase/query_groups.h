@@ -18,6 +18,9 @@ namespace nearjoin::kernel {
 inline constexpr uint32_t kMostGroupQueries = 2048;
 inline constexpr size_t kMostRungs = 6;
 
+// Rows that are an odd number of cache lines apart spread their prefixes over the cache.
+inline size_t OddLines(size_t bytes) { return (DivideUp(bytes, kCacheLine) | 1) * kCacheLine; }
+
 struct QueryGroup {
   uint32_t first_berth = 0;
   uint32_t size = 0;
@@ -55,11 +58,11 @@ struct QueryGroups {
 
   // By berth.
   Array<uint32_t> query_of_berth;
-  Array<int8_t> codes;
+  Array<int8_t> codes;  // With VNNI, each is followed by zeros to the end of a cache line.
   Array<uint8_t> panels;
   Array<float> biases;  // As a row's around its cell's centre.
   // By rung, then berth.
-  std::vector<Array<float>> tails;      // The squared length of a code beyond the prefix.
+  std::vector<Array<int32_t>> tails;    // The squared length of a code beyond the prefix.
   std::vector<Array<int32_t>> offsets;  // What the rows' zero point adds to a product over the prefix.
 };
 

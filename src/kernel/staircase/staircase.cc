@@ -165,7 +165,7 @@ Staircase::Staircase(QueryPoints& queries, const QueryGroups& groups, TopKState&
 }
 
 uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t threads) {
-  const uint64_t per_row = RoundUp(dims, kCacheLine) + 16 + kMostRungs * sizeof(float);
+  const uint64_t per_row = OddLines(dims) + 16 + kMostRungs * sizeof(float);
   const uint64_t found =
       EstimateLists::BytesFor(1, 2 * HWY_NAMESPACE::kMostSuspects + TopKState::MostWaiting(dims, k));
   const uint64_t groups = QueryGroups::MostGroups(queries);
@@ -184,7 +184,7 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
 void Staircase::SuggestHomes(std::span<uint32_t> home_of_query) const {
   for (size_t group = 0; group < groups.groups.size(); ++group) {
     for (const uint32_t query : groups.MembersOf(groups.groups[group]))
-      home_of_query[query] = near_cells_[group * most_near_];
+      home_of_query[query] = NearestCell(group);
   }
 }
 

@@ -30,6 +30,7 @@ class Staircase {
   // Those may have lost their homes and rows, to start again from their floors.
   std::vector<uint32_t> Scan(std::span<uint32_t> home_of_query);
 
+  uint32_t NearestCell(size_t group) const { return near_cells_[group * most_near_]; }
   // A group's nearest cells, nearest first.
   std::span<uint32_t> NearCells(size_t group) const {
     return near_cells_.Span(group * most_near_, near_counts_[group]);

@@ -61,6 +61,9 @@ class Steps {
     query_count = Sort(meeting.needs, group.size, scale, query_ends, queries, [&](auto needs, auto) HWY_ATTR {
       return hn::RebindMask(Ints(), hn::Le(needs, hn::Set(Floats(), top)));
     });
+    // A thin staircase would wait for each of them.
+    for (size_t i = 0; i < std::min<size_t>(query_count, 256); ++i)
+      PrefetchFar(groups_.code(group.first_berth + (queries[query_count - 1 - i] & kBerthMask)), 1);
     SetAsideNearest(scale, least, band.size);
     row_count = 0;
     if (query_count > 0) {

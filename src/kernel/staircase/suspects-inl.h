@@ -46,7 +46,7 @@ class Suspects {
   // Empties the list. `floors` are by berth of the group, and are raised. False if none can have been.
   HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
     ListPairs();
-    for (size_t i = 0; !band_.is_unpacked() && i < count; ++i) band_.Unpack(pairs_[i] & kBerthMask);
+    band_.UnpackRows({pairs_, count}, kBerthMask);
     size_t passed = MultiplyCodes(group, floors);
     const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
     if (top_k_.gate().closes_berths())
@@ -164,11 +164,13 @@ class Suspects {
     const Floats d;
     const hn::Rebind<uint8_t, Floats> d8;
     const float* point = top_k_.queries().point(query);
-    const Approach approach =
-        ApproachOf(space_, top_k_.queries().facts[query], point, *band_.cell, band_.centre);
     float* offset = offset_.data();
-    Subtract(point, band_.centre, stride_, offset);
-    const float error = Length(Product(offset, offset, stride_)) * band_.residual;
+    const float squares = SquaredDistance(point, band_.centre, stride_, offset);
+    const QueryFacts& facts = top_k_.queries().facts[query];
+    const Approach approach = space_.metric() == Metric::kDot
+                                  ? ApproachOf(space_, facts, point, *band_.cell, band_.centre)
+                                  : ApproachOf(space_, facts, *band_.cell, squares);
+    const float error = Length(squares) * band_.residual;
     const float slack = approach.slacks[kCentre] + space_.rounding() * error;
     const float shift = approach.centre_value + slack + error;
     // One side's rounding is all of this error, so its deviation is a larger share of it.
@@ -177,20 +179,19 @@ class Suspects {
     const auto zero_point = hn::Set(Ints(), ZeroPoint(space_));
 
     Estimates found = found_list_.View(0);
-    for (size_t i = 0; i < pairs.size(); ++i) {
-      const uint32_t berth = pairs[i] & kBerthMask;
+    for (const uint32_t pair : pairs) {
+      const uint32_t berth = pair & kBerthMask;
       const uint8_t* code = band_.code(berth);
-      auto sums = hn::Zero(d);
-      for (size_t dim = 0; dim < stride_; dim += kLanes) {
+      const float product = SumOver(stride_, [&](size_t dim, auto sums) HWY_ATTR {
         const auto codes = hn::Sub(hn::PromoteTo(Ints(), hn::Load(d8, code + dim)), zero_point);
-        sums = hn::MulAdd(hn::ConvertTo(d, codes), hn::Load(d, offset + dim), sums);
-      }
-      found.uppers[i] = hn::ReduceSum(d, sums) * band_.scale + (band_.biases[berth] + shift);
-      found.lows[i] = found.uppers[i] - gap;
-      found.rows[i] = band_.row_of_berth[berth];
+        return hn::MulAdd(hn::ConvertTo(d, codes), hn::Load(d, offset + dim), sums);
+      });
+      const float upper = product * band_.scale + (band_.biases[berth] + shift);
+      found.uppers[found.size] = upper;
+      found.lows[found.size] = upper - gap;
+      found.rows[found.size] = band_.row_of_berth[berth];
+      found.size += upper >= floor;
     }
-    found.size = pairs.size();
-    DropBelow(floor, found);
     if (found.size > 0) collector_.Offer(query, found);
   }
 
