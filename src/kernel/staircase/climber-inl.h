@@ -61,7 +61,7 @@ class Climber {
       for (size_t row = 0; row < band_.size; row += kPanelRows) Meet<false>(tile, tile + 1, row, unsorted);
     }
     if (Form::kMatrix) matrix_.ForgetCodes();
-    if (suspects_.count > 0) suspects_.Decide(group, floors);
+    suspects_.Finish(group, floors);
   }
 
  private:

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "kernel/collect/collector.h"
 #include "kernel/scan/visit-inl.h"
@@ -43,35 +44,28 @@ class Suspects {
         offset_(stride_),
         found_list_(1, kCapacity + top_k.most_waiting() + kWidestVector) {}
 
-  // Empties the list. `floors` are by berth of the group, and are raised. False if none can have been.
+  // Empties the list. The pairs that pass wait in turn, since several of one query cost little more than one.
+  // `floors` are by berth of the group. Returns whether it may have raised any.
   HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
+    constexpr size_t kPassedPerQuery = 6;
     ListPairs();
     band_.UnpackRows({pairs_, count}, kBerthMask);
     size_t passed = MultiplyCodes(group, floors);
-    const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
-    if (top_k_.gate().closes_berths())
-      passed = top_k_.gate().KeepOpen(queries, *band_.cell, band_.first_berth, {pairs_, passed});
+    if (top_k_.gate().closes_berths()) {
+      passed = top_k_.gate().KeepOpen(&groups_.query_of_berth[group.first_berth], *band_.cell, band_.first_berth, {pairs_, passed});
+    }
+    passed_count_ = std::copy_n(pairs_, passed, passed_ + passed_count_) - passed_;
     end = waiting;
     count = 0;
-    if (passed == 0) return false;
-
-    hwy::VQSort(pairs_, passed, hwy::SortAscending());
-    pairs_[passed] = UINT32_MAX;
-    size_t runs = 0;
-    for (size_t i = 0; i < passed; ++i) {
-      run_ends_[runs] = i + 1;
-      runs += (pairs_[i] ^ pairs_[i + 1]) > kBerthMask;
-    }
-    constexpr size_t kAhead = 3;
-    for (size_t run = 0; run < runs + kAhead; ++run) {
-      if (run < runs) PrefetchQuery(queries[pairs_[run_ends_[run] - 1] >> kBerthBits]);
-      if (run < kAhead) continue;
-      const size_t first = run == kAhead ? 0 : run_ends_[run - kAhead - 1];
-      const uint32_t berth = pairs_[first] >> kBerthBits;
-      Offer(queries[berth], {pairs_ + first, pairs_ + run_ends_[run - kAhead]});
-      floors[berth] = top_k_[queries[berth]].Floor();
-    }
+    if (passed_count_ < std::min(kMostPassed, kPassedPerQuery * group.size)) return false;
+    OfferPassed(group, floors);
     return true;
+  }
+
+  // Must end each staircase.
+  HWY_INLINE void Finish(const QueryGroup& group, float* floors) {
+    if (count > 0) Decide(group, floors);
+    if (passed_count_ > 0) OfferPassed(group, floors);
   }
 
   static constexpr size_t kCapacity = kMostSuspects + kMostTileQueries * kPanelRows + kLanes;
@@ -83,6 +77,30 @@ class Suspects {
   size_t count = 0;  // Of the bits.
 
  private:
+  static constexpr size_t kMostPassed = 6144;
+
+  HWY_NOINLINE void OfferPassed(const QueryGroup& group, float* floors) {
+    const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
+    const size_t passed = std::exchange(passed_count_, 0);
+    hwy::VQSort(passed_, passed, hwy::SortAscending());
+    passed_[passed] = UINT32_MAX;
+    size_t runs = 0;
+    for (size_t i = 0; i < passed; ++i) {
+      run_ends_[runs] = i + 1;
+      runs += (passed_[i] ^ passed_[i + 1]) > kBerthMask;
+    }
+    constexpr size_t kAhead = 3;
+    for (size_t run = 0; run < runs + kAhead; ++run) {
+      if (run < runs) PrefetchQuery(queries[passed_[run_ends_[run] - 1] >> kBerthBits]);
+      if (run < kAhead) continue;
+      const size_t first = run == kAhead ? 0 : run_ends_[run - kAhead - 1];
+      const uint32_t berth = passed_[first] >> kBerthBits;
+      for (size_t next = first, last = run_ends_[run - kAhead]; next < last; next += kCapacity)
+        Offer(queries[berth], {passed_ + next, std::min(kCapacity, last - next)});
+      floors[berth] = top_k_[queries[berth]].Floor();
+    }
+  }
+
   // Takes one bit from each entry, and queues the entry again if it has more.
   HWY_INLINE void ListPairs() {
     SuspectRows* last = end;
@@ -205,7 +223,9 @@ class Suspects {
   const std::array<int8_t, 4 * kLanes> rows_of_bits_ = RowsOfBits();
 
   uint32_t pairs_[kCapacity];  // The query's berth above kBerthBits, and the row's below.
-  uint32_t run_ends_[kCapacity];
+  uint32_t passed_[kMostPassed + kCapacity];  // Likewise.
+  size_t passed_count_ = 0;
+  uint32_t run_ends_[kMostGroupQueries];
   Array<float> offset_;
   EstimateLists found_list_;
 };
