@@ -66,6 +66,40 @@ TEST(Staircase, PointsOnALine) {
   }
 }
 
+// Both sides are even around their centres, so the radii leave no room: only the two ends reach the floor.
+TEST(Staircase, GroupsThatJustTouch) {
+  for (const uint32_t dims : {1, 40}) {
+    const auto draw = [&](size_t rows, double start) {
+      std::vector<double> values(rows * dims);
+      for (size_t i = 0; i < values.size(); ++i)
+        values[i] = start + static_cast<double>(i / dims) / (rows - 1);
+      return Table(values, dims, false);
+    };
+    for (const double gap : {1.001, 1.5, 40.0}) {
+      const Table base = draw(255, 0);
+      const Table queries = draw(85, gap);
+      ShardInput input = InputFor(base, Metric::kL2);
+      input.force_staircase = true;
+      Search search{queries.matrix(), 1};
+      std::vector<double> floors(85, brute_force::Find(input, search).merits.front());
+      floors.back() /= 2;  // Equal floors would be taken for a threshold, and get homes.
+      search.floors = floors;
+      EXPECT_EQ(ExpectBruteForce(input, search).rows, std::vector<uint32_t>{254});
+    }
+  }
+}
+
+// All rows of the band pass for one query, which are more than can be offered at once.
+TEST(Staircase, OneLowFloorAmongHighOnes) {
+  const Table base = Cluster(4000, 20, 1, 1, 1);
+  const Table queries = Cluster(900, 20, 1, 1, 2);
+  ShardInput input = InputFor(base, Metric::kCosine);
+  input.force_staircase = true;
+  std::vector<double> floors(900, 0.9999);
+  floors[450] = -1;
+  EXPECT_EQ(ExpectBruteForce(input, {queries.matrix(), 3000, floors}).rows.size(), 3000);
+}
+
 // A query's match is nearly its copy, so their tails are parallel. The tails hold half of the energy.
 TEST(Staircase, TailsThatAgree) {
   constexpr uint32_t kDims = 48;
@@ -158,6 +192,22 @@ TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
     }
   }
   EXPECT_GT(adopted, 20);
+}
+
+TEST(Staircase, AClusterTakesTheSpaceOfAnotherUnlessItIsTooTight) {
+  Pool pool;
+  kernel::CommonSpaces spaces;
+  const auto space_of = [&](double spread, uint64_t world) {
+    const Table base = Cluster(9000, 32, spread, world, 1);
+    ShardInput input = InputFor(base, Metric::kCosine);
+    input.force_staircase = true;
+    input.common_spaces = &spaces;
+    return kernel::PreparedShard(input, pool).common_space;
+  };
+  const auto first = space_of(0.5, 1);
+  EXPECT_EQ(space_of(0.5, 2), first);
+  EXPECT_EQ(space_of(0.15, 3), first);
+  EXPECT_NE(space_of(0.001, 4), first);
 }
 
 // The best rows of far queries are the few at the near edge of a cell. Beyond their prefixes, they are

@@ -72,6 +72,7 @@ std::vector<Shortcut> Shortcuts() {
           {"staircase", kExact, {"--match-on"}},
           {"declined staircase", kExact, {"--match-on"}},
           {"picked rows", kExact, {"--match-on"}},
+          {"groups apart", kExact, {"--match-on"}},
           {"slices", kExact, {"--match-on"}},
           {"equal queries", kExact, {"--match-on", "--where"}},
           {"sketches", kExact, {"--match-on"}},

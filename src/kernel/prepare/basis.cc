@@ -31,7 +31,7 @@ MatrixXd RandomOrthogonal(Index size) {
 // `energies` are those of the principal directions, strongest first.
 std::vector<Prefix> PrefixesFor(const VectorXd& energies) {
   std::vector<Prefix> prefixes;
-  for (const int thirty_seconds : {4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 23, 26}) {
+  for (const int thirty_seconds : {2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 23, 26}) {
     const auto dims = static_cast<uint32_t>(RoundUp(DivideUp(energies.size() * thirty_seconds, 32), 4));
     if (dims >= energies.size() || (!prefixes.empty() && prefixes.back().dims == dims)) continue;
     const double deviation = energies.head(dims).norm() / energies.head(dims).sum();
@@ -73,8 +73,8 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
     if (energies.head(dims / 4).sum() > kLeastQuarterShare * energies.sum()) {
       basis.prefixes = PrefixesFor(energies);
       directions = solver.eigenvectors().rowwise().reverse();
-      // Every prefix holds the strongest directions, so mixing them costs nothing and evens out the codes.
-      const Index head = basis.prefixes.front().dims;
+      // Nearly every prefix holds the strongest eighth, so mixing it costs little and evens out the codes.
+      const Index head = RoundUp(DivideUp(dims, 8), 4);
       directions.leftCols(head) *= RandomOrthogonal(head);
     }
   }

@@ -118,6 +118,7 @@ class GroupScanner {
   struct Entry {
     uint32_t group;
     size_t berth;
+    float lowest_floor = -kNoFloor;  // When the batch began.
   };
 
   // Other threads may raise the floors later, which only costs this one some work.
@@ -125,9 +126,10 @@ class GroupScanner {
     entries_.clear();
     size_t berth = 0;
     for (const uint32_t group : batch) {
-      entries_.push_back({group, berth});
+      Entry& entry = entries_.emplace_back(Entry{group, berth});
       for (const uint32_t query : groups_.MembersOf(groups_.groups[group])) {
         floors_[berth] = top_k_[query].Floor();
+        entry.lowest_floor = std::min(entry.lowest_floor, floors_[berth]);
         homes_[berth++] = home_of_query_[query];
       }
       for (; berth % kPanelRows != 0; ++berth) {
@@ -224,15 +226,19 @@ class GroupScanner {
     const QueryGroup& group = groups_.groups[entry.group];
     const size_t stride = groups_.stride;
     Projection onto[kLinesAtOnce];
+    size_t count = 0;
     for (size_t place = 0; place < bands.size(); ++place) {
-      const size_t line = index * kLinesAtOnce + place;
-      lines_[line] = DrawLine(shard_.space, group, groups_.centre(entry.group), bands[place], scratch_.data(),
-                              &line_codes_[line * 2 * stride]);
-      onto[place] = {&lines_[line], QueryProjections(entry, place)};
+      const size_t number = index * kLinesAtOnce + place;
+      Line& line = lines_[number] = DrawLine(shard_.space, group, groups_.centre(entry.group), bands[place],
+                                             scratch_.data(), &line_codes_[number * 2 * stride]);
+      line.is_needed = !AreApart(shard_.space, line, group, entry.lowest_floor, bands[place]);
+      if (line.is_needed) onto[count++] = {&line, QueryProjections(entry, place)};
     }
+    NoteShortcut("groups apart", count < bands.size());
+    if (count == 0) return;
     Project<Form>(
         {groups_.panels_of(group), RoundUp(group.size, kPanelRows), stride / kGroupBytes, group.scale},
-        stride, {onto, bands.size()});
+        stride, {onto, count});
   }
 
   template <typename Take>
@@ -244,9 +250,9 @@ class GroupScanner {
       size_t count = 0;
       for (; next < entries_.size() && count < kLinesAtOnce; ++next) {
         const Entry& entry = entries_[next];
-        if (Skips(skip, entry, band.cell_number)) continue;
-        const QueryGroup& group = groups_.groups[entry.group];
         const Line& line = lines_[next * kLinesAtOnce + place];
+        if (!line.is_needed || Skips(skip, entry, band.cell_number)) continue;
+        const QueryGroup& group = groups_.groups[entry.group];
         float* projections = QueryProjections(entry, place);
         float* needs = &needs_[entry.berth];
         const float least = SetNeeds(shard_.space, line,

@@ -36,6 +36,7 @@ struct Line {
   float near_error;        // For a pair within a distance, the error is at most this + distance * residuals.
   float shared;            // What every pair's bound has, besides its query's, its row's and their product.
   float largest_row_term;  // Or more.
+  bool is_needed = true;
 };
 
 // `scratch` has room for two points, and `codes` for 2 * stride bytes.
@@ -129,6 +130,19 @@ HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<c
   }
 }
 
+// How far below its own projection, plus the gap, a query may need rows, for each root of its room.
+HWY_INLINE float SpanOf(const Space& space, const Line& line) {
+  return line.length * std::sqrt(2.0F) * (1 + space.rounding());
+}
+
+// Whether the radii alone show that no query needs a row of the band.
+HWY_INLINE bool AreApart(const Space& space, const Line& line, const QueryGroup& group, float lowest_floor,
+                         const Band& band) {
+  const float radii = group.radius + group.residual + band.radius + band.residual;
+  return line.gap - SpanOf(space, line) * std::sqrt(std::max(0.0F, line.ceiling - lowest_floor)) >
+         line.length * radii;
+}
+
 // Some of a group's arrays, by berth. After the last query, floors are above every value.
 struct GroupBerths {
   size_t size;
@@ -143,7 +157,7 @@ HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupBerths quer
                           float* needs) {
   const Floats d;
   const auto infinity = hn::Set(d, std::numeric_limits<float>::infinity());
-  const auto length = hn::Set(d, line.length * std::sqrt(2.0F) * (1 + space.rounding()));
+  const auto length = hn::Set(d, SpanOf(space, line));
   const auto ceiling = hn::Set(d, line.ceiling);
   const auto gap = hn::Set(d, line.gap);
   auto least = infinity;

@@ -52,7 +52,8 @@ class Suspects {
     band_.UnpackRows({pairs_, count}, kBerthMask);
     size_t passed = MultiplyCodes(group, floors);
     if (top_k_.gate().closes_berths()) {
-      passed = top_k_.gate().KeepOpen(&groups_.query_of_berth[group.first_berth], *band_.cell, band_.first_berth, {pairs_, passed});
+      passed = top_k_.gate().KeepOpen(&groups_.query_of_berth[group.first_berth], *band_.cell,
+                                      band_.first_berth, {pairs_, passed});
     }
     passed_count_ = std::copy_n(pairs_, passed, passed_ + passed_count_) - passed_;
     end = waiting;
@@ -222,7 +223,7 @@ class Suspects {
   const size_t stride_;
   const std::array<int8_t, 4 * kLanes> rows_of_bits_ = RowsOfBits();
 
-  uint32_t pairs_[kCapacity];  // The query's berth above kBerthBits, and the row's below.
+  uint32_t pairs_[kCapacity];                 // The query's berth above kBerthBits, and the row's below.
   uint32_t passed_[kMostPassed + kCapacity];  // Likewise.
   size_t passed_count_ = 0;
   uint32_t run_ends_[kMostGroupQueries];
