@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <ctime>
 #include <format>
 #include <iostream>
 #include <mutex>
@@ -148,14 +149,15 @@ class ShareRun {
                              std::reduce(building.begin(), building.end()) / building.size());
     for (int repeat = 0; repeat < options_.repeats; ++repeat) {
       std::vector<double> tiles(blocks_.size() * shards.size());
-      std::atomic<uint64_t> hits = 0;
+      std::vector<uint64_t> hits(tiles.size());
       OnWorkers(blocks_.size(), [&](size_t block, Pool& pool) {
         kernel::QueryMemo memo;
         Search search = search_of(block);
         search.memo = &memo;
         for (size_t stripe = 0; stripe < shards.size(); ++stripe) {
-          tiles[block * shards.size() + stripe] =
-              CoreSeconds(pool, [&] { hits += shards[stripe]->Find(search, pool).rows.size(); }) /
+          const size_t tile = block * shards.size() + stripe;
+          tiles[tile] =
+              CoreSeconds(pool, [&] { hits[tile] = shards[stripe]->Find(search, pool).rows.size(); }) /
               (count / blocks_.size());
         }
       });
@@ -270,17 +272,31 @@ class ShareRun {
     });
   }
 
+  // One thread counts its own CPU time, which other programs disturb less.
   template <typename Work>
   static double CoreSeconds(const Pool& pool, const Work& work) {
-    return Seconds(work) * static_cast<double>(pool.width());
+    if (pool.width() > 1) return Seconds(work) * static_cast<double>(pool.width());
+    const auto now = [] {
+      timespec time{};
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+    };
+    const double start = now();
+    work();
+    return now() - start;
   }
 
   // Times are core-seconds for one query.
-  void Report(double at_home, std::vector<double> tiles, uint64_t hits) const {
+  void Report(double at_home, std::vector<double> tiles, std::span<const uint64_t> hits) const {
     const auto count = static_cast<double>(tiles.size());
     const double mean = std::reduce(tiles.begin(), tiles.end()) / count;
     double squares = 0;
     for (const double tile : tiles) squares += (tile - mean) * (tile - mean);
+    double quiet = 0;
+    for (size_t tile = 0; tile < tiles.size(); ++tile) quiet += hits[tile] == 0 ? tiles[tile] : 0;
+    const auto quiet_tiles = std::ranges::count(hits, 0);
+    std::cout << std::format("{} of {} tiles found nothing, in {:.2f} us a query\n", quiet_tiles,
+                             tiles.size(), 1e6 * quiet / std::max<double>(1, quiet_tiles));
     std::ranges::sort(tiles);
     const double query = at_home + mean * layout_.stripes();
     const double scoring = query * options_.tables.query_rows / options_.workers / options_.worker_threads;
@@ -291,7 +307,8 @@ class ShareRun {
                      "projected scoring: {:.1f} s, or {:.1f} s on three quarters of the workers\n",
                      1e6 * at_home, 1e6 * mean, 1e6 * std::sqrt(squares) / count, 1e6 * tiles.front(),
                      1e6 * tiles[tiles.size() / 2], 1e6 * tiles.back(), 1e6 * query,
-                     2e-9 * dims_ * options_.tables.base_rows / query, hits, scoring, scoring * 4 / 3)
+                     2e-9 * dims_ * options_.tables.base_rows / query, std::reduce(hits.begin(), hits.end()),
+                     scoring, scoring * 4 / 3)
               << std::flush;
   }
 

@@ -83,19 +83,23 @@ class GroupScanner {
       ForEachStaircase({&cell, 1}, Skip::kNone,
                        [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
     };
-    // Each cell is read from memory, so a clear gain ends the sampling. One at the nearest cell does so at
-    // once.
-    add(staircase_.NearestCell(number));
-    if (kClearGain * cost < scanner_cost)
-      return {cost * static_cast<float>(cells), scanner_cost * static_cast<float>(cells)};
-    cost = scanner_cost = 0;
+    const auto of_all = [&](size_t met) {
+      const float scale = static_cast<float>(cells) / static_cast<float>(met);
+      return GroupCost{scale * cost, scale * scanner_cost};
+    };
+    // Each cell is read from memory, so a clear gain ends the sampling. The nearest cell is the hardest, but
+    // says nothing if it is a home, which the steps leave out.
+    if (std::ranges::min(homes_.Span(0, group.size)) == kNoHome) {
+      add(staircase_.NearestCell(number));
+      if (kClearGain * cost < scanner_cost) return of_all(1);
+      cost = scanner_cost = 0;
+    }
     size_t met = 0;
     for (; met < count && (met < DivideUp(count, 4) || kClearGain * cost >= scanner_cost); ++met) {
       const size_t i = met * 53 % count;  // The first few lie far apart.
       add((i * cells + Hash(number, i) % cells) / count);
     }
-    const float scale = static_cast<float>(cells) / static_cast<float>(met);
-    return {scale * cost, scale * scanner_cost};
+    return of_all(met);
   }
 
   // The nearest cells come first, for floors close to the final ones.
