@@ -198,7 +198,7 @@ TEST(Staircase, AClusterTakesTheSpaceOfAnotherUnlessItIsTooTight) {
   Pool pool;
   kernel::CommonSpaces spaces;
   const auto space_of = [&](double spread, uint64_t world) {
-    const Table base = Cluster(9000, 32, spread, world, 1);
+    const Table base = Cluster(9000, 128, spread, world, 1);
     ShardInput input = InputFor(base, Metric::kCosine);
     input.force_staircase = true;
     input.common_spaces = &spaces;
