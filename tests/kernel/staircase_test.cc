@@ -71,8 +71,8 @@ TEST(Staircase, GroupsThatJustTouch) {
   for (const uint32_t dims : {1, 40}) {
     const auto draw = [&](size_t rows, double start) {
       std::vector<double> values(rows * dims);
-      for (size_t i = 0; i < values.size(); ++i)
-        values[i] = start + static_cast<double>(i / dims) / (rows - 1);
+      for (size_t row = 0; row < rows; ++row)
+        std::fill_n(&values[row * dims], dims, start + static_cast<double>(row) / (rows - 1));
       return Table(values, dims, false);
     };
     for (const double gap : {1.001, 1.5, 40.0}) {
