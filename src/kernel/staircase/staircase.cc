@@ -45,7 +45,7 @@ size_t FindNearCells(const PreparedShard& shard, const QueryGroup& group, const 
 // samples are small and each way reads the whole shard.
 std::vector<bool> Choose(const PreparedShard& shard, const std::vector<GroupCost>& costs) {
   constexpr float kCostToReadByte = 30;
-  constexpr float kCaution = 1.05F;
+  constexpr float kCaution = 1.15F;
   float by_staircase = 0;
   float by_scanner = 0;
   float parted = kCostToReadByte * static_cast<float>(shard.packed.codes.size());
