@@ -91,7 +91,7 @@ HWY_INLINE size_t ChoosePrefix(const QueryPrefixes& mine, const CellPrefixes& us
 
 // The unit is the time to multiply one dimension of one pair.
 struct VisitCost {
-  float dims;  // That it multiplies for most rows.
+  float dims;  // That it multiplies for most rows, or would if its screen were anchored at the centre.
   float total;
 };
 
@@ -113,10 +113,13 @@ HWY_INLINE VisitCost CostOfVisit(const TopKState& top_k, uint32_t index, uint32_
                             : ChoosePrefix(queries.prefixes[index], shard.packed.cell_prefixes[number],
                                            prefixes.size(), needed - cell.usual_bias);
   const auto rows = static_cast<float>(cell.berths);
-  if (prefix == prefixes.size()) return {dims, 2 * planning + (dims + 4) * rows};
+  const float nearness = approach.squared_distance / (query.length * query.length);
+  const float centred = prefixes.size() > 1 ? dims * std::clamp(nearness, 0.65F, 1.0F) : dims;
+  if (prefix == prefixes.size()) return {centred, 2 * planning + (dims + 4) * rows};
   // Some panels pass their screen, and are scanned after all.
   const auto screened = static_cast<float>(prefixes[prefix].dims);
-  return {screened, 2 * planning + (std::min(dims, 1.4F * screened + dims / 16) + 4) * rows};
+  return {std::min(centred, screened),
+          2 * planning + (std::min(dims, 1.4F * screened + dims / 16) + 4) * rows};
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

@@ -157,12 +157,7 @@ class GroupScanner {
     const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 1e5F + (1500 + 15 * dims) * static_cast<float>(steps_.row_count);
     // Only the nearest pairs are left, and they need longer prefixes than the usual one.
-    const float longer = 0.35F * dims + 0.7F * scanner_dims;
-    // Both sides are centred, so its prefixes rule out more than a visit's.
-    const float per_pair = (MatrixPays()               ? longer / 2
-                            : groups_.rungs.size() > 1 ? std::min(longer, 0.8F * dims)
-                                                       : longer) +
-                           10;
+    const float per_pair = (0.35F * dims + 0.7F * scanner_dims) / (MatrixPays() ? 2 : 1) + 10;
     const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
       const bool coarse = steps_.line->IsCoarseFor(floors_[query & kBerthMask]);
