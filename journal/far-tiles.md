@@ -1,67 +1,94 @@
-# Far tiles: where most of a large exact join goes
+# Far and near tiles: where a large exact join goes
 
 ## The problem
 
 In the full generated job (120M x 1.5B x 256), nearly every tile joins a block with a stripe of another topic. The line of
-[the staircase](kernel-staircase.md) leaves 0.25% of such pairs. Yet timed tiles on a Xeon put them at 650 of an estimated 1,600 core-hours,
-and rotating and grouping queries at holders at 237 more. Near tiles are 450, and shipping and reading 200.
+[the staircase](kernel-staircase.md) leaves 0.25% of such pairs, yet they took most of the time. Timed tiles on a Xeon put 0.3.0 at the first column.
+The second divides that by the gains below. Both are **projections**, and nothing ran at that size.
+
+| Core-hours | 0.3.0 | Now |
+|---|---|---|
+| Other topics, and preparing queries at holders | 928 | 370 |
+| The query's own topic | 279 | 200 |
+| Within the five hot clusters | 172 | 170 |
+| Shipping queries, reading and loading | 198 | 198 |
+| All | 1,580 | **940** |
+
+The goal was 900. The kernel's part is 1.9 times cheaper.
 
 ## Method
 
-Stripes of 277,778 rows and blocks of 6,597 queries were cut from the full job's tables in order of cluster, with floors from a block's own cluster. A block met
-the stripes as a parcel meets one holder's. Times are CPU time on a Zen 5 with VNNI, at a load of 90 to 145 on 32 cores. One program's time moved by half from
-run to run, so versions ran at once on one core. Compare only within a row.
+Times are CPU time on a shared Zen 5 with VNNI. One program's time moved by half from run to run, so versions ran at once on one core, or in turn in one process. Compare only within a row.
+*Drawn* tiles have 6,597 queries and 277,778 rows from the generator's model, with clusters of the full job's sizes and floors from a query's own cluster.
+They are of four kinds: far, own topic, home (own cluster, no floors) and hot. Their far stripes mostly shared a space in 0.3.0 too, which true ones do not.
 
-## What was wrong, and what each change gained
+## The result
 
-| Change | ms a far tile, before | After | Verdict |
-|---|---|---|---|
-| A stripe of one cluster accepts another's origin. Most had refused, and each refusal prepared the queries again | 32.7, 28.8, 25.4 | 22.6, 22.2, 18.3 | Dropped, for its cost to near tiles. The rows below were timed with it |
-| The next three together | 22.6, 22.2, 18.3 | 20.2, 19.5, 16.5 | **Kept** |
-| Those three, without the first stripe, which prepares the queries | 19.9, 19.8, 16.3 | 17.1, 16.7, 14.1 | |
-| A few queries no longer meet a whole band, and their rows are picked from its panels (one run) | 19.9 | 18.2 | **Kept** |
-| The projections fetch the next cell, two cache lines for each step (not on one core) | 16.5, 17.0 | 13.7, 13.8 | **Kept**. One line gained nothing |
-| The sampling of costs ends after one cell at a twelvefold gain | | | Dropped. It saved about 2% of a profile, but could miss a stripe's near cells |
-| Groups of 1,100 or 1,650 queries | 14.4, 13.5 | 14.5 to 15.8 | Dropped |
-
-So what was kept gains about 1.15x on a far tile whose queries are prepared, and less on one that must prepare them. No bound changed.
-
-- **A few queries met every row by mistake.** The last step also holds the rows that no query needs, and the estimate of a query's reach counted them.
-  So nearly every meeting set its two to ten queries aside to meet 1,500 rows.
-- **I expected unpacking to be most of the rest.** It was a seventh, and half of that is measuring the tails, which stays.
-- **Another stripe's origin slows the dearest tiles.** A draft (`caca2e34`, removed in `9ac48b25`) allows points four times as long, where today's limit is twice.
-  In `share_bench` on 160k x 2M in 10 clusters, the median tile went from 9.0 to 5.2 µs a query, but the dearest from 290 to 378, and the mean from 63 to 72. With today's limit the new staircase
-  equals the old there (78.1 against 77.7, and 93.9 against 93.9). I blamed the rotation's drift in tight clusters, but sparing those changed nothing (357 to 468).
-  My next guess, untested, is that visits and the order of a cell's rows depend on the origin.
-- **A second staircase for far tiles was not built.** A prototype with one block at a time gained 1.7x on the Xeon, with a slack that was not proven.
-
-## What did not gain
-
-Joins of a few million rows have few far tiles. These are user and system seconds of `5f79d8c` and of all the changes above, the dropped space and sampling too, with equal digests.
-
-| Join | Before | After |
+| 0.3.0 over now, with equal rows | VNNI | AVX2, one run |
 |---|---|---|
-| 100k x 2M x 256 in 64 clusters, on three workers | 38.2, 33.0, 30.9 | 38.0, 35.6, 31.6 |
-| Sentence embeddings, 20k x 250k x 384 | 7.8, 6.6, 6.5 | 7.9, 6.6, 6.5 |
-| Noise, 20k x 400k x 128 | 5.5, 3.9, 4.1 | 5.6, 3.9, 4.1 |
-| Generated, 150k x 1M x 64 | 8.6, 6.0, 7.1 | 8.7, 6.2, 7.3 |
+| `share_bench` on 41 clusters: the 77 tiles that find nothing | 2.3, 2.6, 2.8 | |
+| Its other 4 tiles, and its homes | 1.26 to 1.32, and 1.22 | |
+| Its mean tile, though 5% are near, and in the full job 2% | 1.35, 1.40, 1.45 | |
+| Drawn far tiles | 1.55 to 1.65 | 1.6 |
+| Drawn own topic | 1.33, 1.47 | 1.2 |
+| Drawn home | 1.26 | 1.26 |
+| Drawn hot | 1.02, 1.04 | 0.99 |
+| `patches`, the whole join (one run) | 1.2 | |
+| `phrases`, 25k queries against 250k and 1M rows, at k of 5 to 100 | 0.98 to 1.02 | 1.01, in the kernel |
+| Generated, 200k x 2M x 64 | 1.06, 1.29 | |
 
-At 150k x 3M, near tiles and their scores are 38% of the profile, clearing pages while loading 13%, and rotating 8%. In `share_bench` on 41 clusters of true
-density, all the changes took the median tile from 1.85 to 1.13 µs a query, but the mean only from 11.95 to 11.37, since a 41st of its tiles meet their own cluster.
+On 12 workers of one thread, 200k x 4M x 256 in 128 clusters took 91, 90, 81 and 71 core-seconds, against 133, 113, 80 and 96, in turn at a load of 60 to 120.
+That is 1.27x in all, where 1.4x was wanted at twice the size. It had one copy of 24 stripes, and the last three runs include other changes to the data path. The search is now under half of it: the rest is reading, rotating rows and clearing fresh pages.
 
-The full job is now **projected** at about 1,500 core-hours, with 560 for far tiles. The goal is 900, and nothing ran at that size.
+## What gained
+
+| Change | By itself |
+|---|---|
+| An earlier pass: a few queries no longer meet a whole band, and the projection fetches ahead | 1.15x on far tiles |
+| A stripe takes another's space unless its points would be over 20 times as long as their differences. The limit was twice their own length | About 1.5x on true far tiles, inferred from what `share_bench` gains over the drawn ones. Preparing costs two far tiles |
+| Each code's squared length is stored, bands are measured and unpacked only to the rung reached, and a far group's estimate meets only its nearest cell | 1.05 to 1.28x on far tiles |
+| The projection fetches the next panel as fast as it reads. This replaces a pointer that four loops moved, and that fell behind in the easiest tiles | 1.17 to 1.2x on far tiles |
+| Groups of 1,200 queries, not 800 | Measured at 1,400 and 1,600: up to 1.08x on far tiles, and 0.94 to 1.0 on near ones |
+| A group and a band are cleared by their radii | 1.5 to 1.8x on a hot block's far tiles |
+| Passed pairs wait for the end of the band, so that a query's point is fetched once for several | 1.1x at home |
+| The estimate expects shorter prefixes where centring shortens a query | Most of the gain in the own topic and at home. Those tiles had gone to visits |
+| The strongest eighth of the axes is mixed, not a sixteenth | 2 to 3% fewer products, and 17% fewer passed pairs at home |
+
+The earlier pass had dropped shared origins, because the dearest tiles got slower. The likely cause is that they took visits, whose screen is anchored at the origin.
+The staircase centres both sides, so once it gets them, the origin no longer matters.
+
+## What failed
+
+- **Several blocks through a stripe at once.** I expected the 71 MB of codes to be the limit. But one search of 26,388 queries took 32.9 ms for each 6,597 as one batch, and 32.3 as four. The queries' own arrays
+  then leave the cache. A core read 22 to 33 GB/s here, so it may still pay where that is 5.
+- **Groups of 3,300 and cells of 3,000** gained 1.24x on far tiles, but lost a quarter in the own topic and 40% on `patches`.
+- **A rung of 16 dims** saved 37% of a far tile's products, but passed five times the suspects, and was slower.
+- **Nine or fourteen rungs** saved 1 to 5% of the products, and 0 to 3% of the time.
+- **Trusting the estimate more** (a margin of 1.05, not 1.15) gained 5% on `phrases` with tight groups, and lost 10% with loose ones.
+- **Assuming that the staircase never needs over 0.8 of the dims** lost 12% on `phrases` at k=100.
+
+## Why near tiles and text stay dear
+
+They are 3 to 5 times above an ideal that knows each pair's best prefix, but little of that is overhead. The multiplying loop is two thirds of a hot tile, and runs at about 80% of the peak.
+A pair needs 139 of 256 dims in a hot cluster, 197 at home, and 187 of 384 in `phrases`, because a tail is bounded only by its length. These are counted products, with fourteen rungs:
+
+| 10^9 products | Own topic | Home | Hot | `phrases` |
+|---|---|---|---|---|
+| As it is | 50 | 353 | 243 | 578 |
+| If the codes' error were half | 46 | 320 | 215 | 533 |
+| If it were a tenth | 43 | 295 | 194 | 505 |
+| With two to three times the suspects | 45 | 313 | 211 | 515 |
+
+So finer codes or cheaper suspects are worth about a tenth each.
 
 ## Do the tests see a fault?
 
-Three were planted, and the kernel's tests failed on each: picking as if every panel were whole, unpacking only half of the suspects, and picking nothing for a longer prefix.
+Two were planted: the radii at 97%, and a pair skipped between two offers of one query. The kernel's tests failed on each.
 
 ## What is left, in order
 
-1. **Share the axes, but not the origin.** A far tile that prepares its queries costs twice as much or more. Groups' codes are offsets from their centres, so only the centres and points would have to move
-   for each stripe. That should give the draft's 1.4x without its cost, but the move's rounding must join the drift in the proof.
-2. **Several blocks through a stripe at once.** A tile reads 71 MB of codes, and one that keeps no pair still takes 5 ms. Workers with many threads share their bandwidth, so it matters more there.
-   `MeetOthers` already takes a batch of groups through each cell, up to `kBatchBerths`. The holder must join the tiles that wait for a stripe into one search, or the batch must span searches. The prototype gained 1.4x more so.
-3. **Near tiles**, nearly a third of the job. 70% of one is `Climb`, and about 60% of that its multiplying loop.
-4. **Store each code's squared length**, at 4 bytes a row. Measuring tails is an eighth of a far tile. `Steps::Build` is a tenth, and projecting two fifths.
-5. **One space for a job, with a block coded by its owner.** Preparing a parcel costs about two far tiles, once for each holder, and again after each hot stripe, since the memo keeps one space.
-6. **Clear a hot block by one line before shipping it.** It is worth an estimated 55 core-hours.
+1. **Clear a hot block by one line before shipping it.** It should save about 25 core-hours of shipping, but owners must then hear of each stripe's extent.
+2. **One space for a job, with a block coded by its owner.** Preparing is now once a parcel: about a seventh of a far tile, and 6% of the join on 12 workers.
+3. **Codes with a finer step for the weak axes**, for a tenth of near tiles and text. Every multiplying loop would need a shift.
+4. **Sizes of groups and cells that follow the number of stripes**, for up to a fifth of far tiles.
+5. **Rotating in 16 bits** would save 4% of the join on 12 workers, but doubles the drift at 256 dims, and does worse at fewer.

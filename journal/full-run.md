@@ -136,6 +136,9 @@ The next bottlenecks, in order:
 
 ## EXACT at this size
 
+[Timed tiles](far-tiles.md) overrule the first row: half of its seconds were traffic and waiting, which do not grow with the pairs. The last two rows use a small base's floors.
+With floors lifted to the mean of 0.79 that the full size should have, a pair took 0.51 ns, or 0.24 with AMX, which gives 25,000 and 12,000 core-hours.
+
 These are **projections**, for 1.8e17 pairs. The cores are those that end in four hours if a quarter are lost at the start, with six minutes for reading.
 
 | Data | Measured | Core-hours | Cores |
