@@ -1,6 +1,6 @@
 # Values on scratch: inner rows in spare memory
 
-Figures are from a busy Xeon with a virtual disk, in single runs unless a range is given. No change here alters a digest.
+[Sweeps](sweeps.md) replace this for joins that probe with many queries. Figures are from a busy Xeon with a virtual disk, in single runs unless a range is given. No change here alters a digest.
 
 ## The problem
 

@@ -1,80 +1,77 @@
-# The elevator: searching a stripe with all its values in memory
+# Stripes as logs, and sweeps over them
 
-This code is in the history, and not in the tree. [The data path](data-path.md) says why, and how to bring it back.
-
-Figures are from a Zen 5 virtual machine with a fast disk, at a load of 60 to 160 on 32 cores. **Runs of one program differed by up to 1.9x in CPU time**, so only
-counts, and runs side by side on the same cores, say much. *Old* is `5f79d8c`. Nothing ran on a fleet. No change here alters a row.
+This is the holder's side of [the data path](data-path.md). Figures are from a Zen 5 virtual machine at a load of 50 to 95 on 32 cores. **Fresh pages cost from 0.3 to 3 ns a byte there,
+so runs of one program differ by 1.4x in CPU time.** Nothing here alters a row.
 
 ## The problem
 
-[The full job](full-run.md) scored 5.8M tiles, and each fetched single values from scratch. [Spare memory](spare-memory.md) has since ended many of those reads, but not at that size on real machines.
-A prototype that searched whole regions in order took 1.28x less CPU on the *slice*: 600k x 7.5M x 256 in 268 lists, on four workers of one thread and 2,400 MiB.
+In [the full job](full-run.md) a stripe had to fit a planned place in memory, with its codes built before it was ready. That had four costs:
 
-The roofline is low. Of the old program's 271 sampled core-seconds on the slice, 160 are the search and 81 the system's, mostly for fresh pages while the base is written.
-Fetching and the tightening that spares fetches come to about 12. So an elevator can save about 5% there.
+- A build followed the last read: 16 s on [a tenth of the job](rehearsal.md).
+- Room for repairs was memory, so stripes were small, and after a loss there was little room for copies.
+- A stripe that came out an eighth too large was dealt again, which ruled out [dealing by the sample](deal-from-samples.md).
+- Scoring fetched single values, at 0.1 ms of CPU for each that reached a real disk.
+
+A first elevator (`23a0b062`) only loaded the values of built stripes. It gained about 1.08x on one machine, and nothing on 60.
 
 ## The design
 
-- A holder claims the tiles of queries that probe stripe by stripe (`cluster/worker/elevator`). If their queries times k reach a quarter of the stripe's rows, it first reads all its values into the room
-  that the plan keeps for a build. Otherwise they fetch as before. Tiles of under 64 queries still go unasked.
-- It starts the disk on the next stop, and each stop takes the pages of the last.
-- A block opens all visits of a round at once, and a worker opens up to a query for every ten of its rows. Only two to four blocks copy rows at a time, so the planner counts the others at under half the size.
-- The planner first chooses a layout as before. If that has its values on scratch in one pass, it tries larger stripes, larger blocks and more open blocks in the memory that is left, and takes the quickest by its model.
-  Jobs with long ids, carried columns or `--exclude` keep their blocks and stripes, since their bounds rest on that memory.
-- A holder reports the work that it has left, and not how long tiles have waited. A draining worker saves waypoints.
+- A stripe is its slots on scratch, in the order of their arrival (`join/stripe_log`). It is ready once their keys match the tally.
+- One room on each worker (`work/stripe_room`) has the values of one **piece**, and the codes of as many as fit. A **stop** loads a stripe's values into the pages of the last, and codes it if need be.
+  Any search is right on any stripe, so the order of the stops changes only the speed.
+- A stripe beyond one piece is searched piece by piece, each from the floors of those before. Only the first piece's values are loaded.
+- Sweeps are cyclic, so the codes that were used last are dropped first. Codes also make way while a lost chunk is read again, which gave the full job 400 MiB more for them.
+- Carried columns are found through a table of positions on scratch, so they need no codes.
+- The planner shares the memory among the size of a piece, the codes and the open queries, by price. Repairs and the inbox take scratch.
 
-| The full job, by `explain` | Stripes a worker, and places | Queries in a block | Open blocks | Scoring, s (projected) |
-|---|---|---|---|---|
-| 3,200 MiB: old; new | 9 of 13; the same | 6,743; 10,115 | 4; 14 | 492; 471 |
-| 4 GiB | 6 of 9; the same | 8,809; 19,822 | 4; 11 | 470; 445 |
+| By `explain`, on 600 workers of 3,200 MiB and 20 GiB of scratch | Before | Now |
+|---|---|---|
+| Stripes a worker: usually, and at most | 9, 13 | 7, 15 |
+| Rows in a stripe: the mean, and the most that needs no second deal | 278,000, 313,000 | 357,000, 536,000 |
+| Open queries, of a worker's 200,000 | 27,000 | 222,000 |
+| Fewest workers that can hold the job | 416 | 280 |
+| Scratch after the loss of a quarter, GiB | 8.6 | 14.2, with 3.9 for the inbox |
+
+I expected stripes of 0.5 to 1M rows. But codes take 391 bytes a row, and the open queries 0.8 GB, so with four stripes a worker only three keep their codes, and with three only one.
+Each lost set of codes costs two more stops for a few late queries, which no search hides. The model prices the extra visits lower, since a query goes to a holder only once. No fleet has tested that choice, and `--stripes 2400` gives the other.
 
 ## Measured
 
-*Small* is 150k x 1.875M x 256 in six clusters and 134 lists, on four workers of 1,000 MiB with `--force-scratch`. It goes from 36 stripes to 12, and from 2,811 tiles to 717.
+The *slice* is 600k x 7.5M x 256 in 268 lists, on four workers of one thread and 2,400 MiB. *Old* has the first elevator. The *path* is all but the search and the lists, by `perf`. The new runs have the inbox too.
 
-| Core-seconds | Old | New |
-|---|---|---|
-| Small, side by side | 54.2, 54.5 | 49.6, 50.5 |
-| The same, where old is given 12 stripes | 63.7, 53.8 | 53.2, 55.9 |
-| Small, in turn | 36.8, 52.1, 54.0 | 40.8, 49.9, 46.5 |
-| Small in 900 MiB, with the page cache emptied every second | 59.0, 43.1, 58.4 | 51.9, 46.6, 51.6 |
-| Text embeddings, 350k x 2M x 384 on four workers of 1,700 MiB | 95.8 | 79.6 |
-| The slice, with 24 stripes as now planned | 311 | 263 |
-| The slice, with the old 36 stripes | 163 | 186 |
+| The slice, in turn | Old | New | New, with logs past the page cache |
+|---|---|---|---|
+| The path in our own code, core-seconds | 29, 30 | 29, 27 | 25, 26 |
+| The path in the system | 60, 81 | 85, 26 | 32, 32 |
+| A worker's peak, MiB | 2,030 | 1,380 | 1,400 |
+| Seconds | 49, 57 | 52, 37 | 44, 43 |
 
-The last three are single runs, and **within the noise**. The embeddings' rows also differ from old's, though not from those of the new program with all in memory. So the gain is about 1.08x, and the target of 1.2x is not shown.
+**So the aim of 1.2x less CPU is not shown.** Nearly all of the difference between runs is the first touch of the page cache. Coding is 4 core-seconds, and stops about 5. The gains are in memory and in waiting.
 
-| Counts | Old | New |
-|---|---|---|
-| The slice with 36 stripes: read calls; GB read from scratch and inputs | 2.44M; 23.7 | 0.37M; 33.3 |
-| Small, with the cache emptied: read calls; GB from the disk | 205,000; 0.7 to 1.2 | 65,000; 4.1 to 4.2 |
-| GB shipped: small; small with 36 stripes; the embeddings | 2.0; 2.0; 5.6 | 2.2; 3.1; 7.1 |
-
-**So it trades requests for bytes.** Spare memory has the inner rows, which most queries want, while a stop reads the outer ones too. Emptying the cache also undoes some prefetching.
-And a parcel no longer serves several stripes, so a query is shipped once for each. It should win on a disk that is short of requests, and may lose on one that is short of bandwidth.
-
-| Small, seconds of scoring | Old | New |
-|---|---|---|
-| One worker is stopped gently | 15.0 | 14.0 |
-| One is killed | 16.3 | 16.6 |
-| One has a fifth of its core | 18.1, 18.6 | 19.1, 15.2 |
-
-## What failed, or was not built
+## What failed, or stays
 
 | Option | Verdict |
 |---|---|
-| Report the lesser of a tile's wait and the work left, at the mean pace | The slow worker's job took 25.3 s, and a sound one made 4 needless copies. Home tiles had set the pace for visitors |
-| Let the elevator compete with all layouts | Its larger blocks beat a layout that fits in memory. In one process it also replaced three passes, with no gain beyond the noise |
-| Take all room for repairs beyond the loss of a quarter | The full job would get 3 stripes a worker at 4 GiB. But after that loss, no busy stripe could have a copy. Only fleets of up to 8 do so |
-| Larger stripes and blocks, for the kernel's sake | With values in memory, 6 to 18 stripes and blocks of 2,500 to 15,000 all gave 2.9 to 3.1 times the cost of counting signs. They save visits and tiles, not search |
-| Grow the spare copies in place for each stop | Not built. Each stop would take fresh pages, which cost up to 3 ns a byte here |
-| Own a block where its home stripe is, and end bundles | Not built. Each spares one shipping of a worker's 200 MB of queries, about 2 s of the full job (estimated). Blocks would need 64,000 queries to replace bundles |
+| Sweeps in place of passes, for all joins that probe | **Passes stay**, and the planner chooses by price. Queries that do not fit in memory come in waves, and each wave sweeps the whole base. See below |
+| An elevator for every join that probes from scratch (`0b1e6e17`, undone by `786679cc`) | 20,000 queries on kept stripes of 1.9M rows took 4.5 to 6.2 core-seconds, against 3.3 to 3.8. A few queries are better served by [spare copies](spare-memory.md). Now 3.0 to 3.5, against 2.9 to 4.1 |
+| Delete spare copies | EXACT on 131k x 1.9M took 90, 103 and 108 core-seconds without them, and 63, 66 and 70 with. So they stay, and their order on scratch too |
+| Logs past the page cache | Steadier on this machine, as above. But a stop then blocks its core on the disk, or needs a second piece of memory, and every single fetch is a request. The page cache is that second piece for free |
+| Give the elevator all spare memory | A block with many excluded pairs was refused, where passes had served it. A third of the tables' memory now stays spare under `--exclude`, and a sixth with long ids or carried columns. Those jobs open 12 blocks at most |
+| Room for an eighth more than the mean stripe | A deal by the sample puts a fifth of the stripes beyond that, and their last pieces fetch singly. A piece now has 1.29 times the mean |
+
+| One process of two threads, side by side, single runs | In passes | With an elevator |
+|---|---|---|
+| 131k x 1.9M x 256, generated, in 600 MiB: core-seconds; planned scratch, GiB | 32; 2.2 | 38; 5.4 |
+| 350k x 2M x 384, text embeddings, in 700 MiB | 124; 3.9 | 188; 7.7 |
+| 10M x 10M x 256 in 1,000 MiB, by `explain` | Fits | Refused |
+
+A cluster gains, since its passes ship the base again. On three workers of 450 MiB, 60k x 450k text embeddings with long ids took 10 to 12 s with a carried column, and 6 to 7 s through an index. `5f79d8c` took 18 s and 10 to 11 s, in two and three passes,
+with a slower search. In one process, all of the elevator's reads came from the page cache there, so a real disk would widen the gap. Ten times the full job on 600 workers would come in eight waves, and is planned in 11 passes. On 6,000 it has an elevator.
 
 ## What is left
 
-1. **Time a tenth of the full job on real machines, with and without the elevator.** If it does not win there, remove it, and keep the search for larger stripes and blocks.
-2. Let a stop load only the inner layers, or only the lists that its tiles probe. Price the disk's bandwidth, and the parcels that are no longer shared.
-3. Drop codes that do not fit, and build them again at a stop (0.35 ns a byte). Room for repairs would then cost no memory, which is what keeps stripes small. `Stripe` must keep what it gives its `Shard`, and the sample's and the small tiles must ride too.
-   Only then can passes, bearings and narrowed blocks go for joins that probe.
-4. Open many blocks for long ids and `--exclude` too. Their bounds in `BoundsOf` must first be shared among the blocks.
-5. `simulate scale` knows nothing of probes, so no large fleet has met the elevator's offers and waits.
+1. Time the full job with 4 and with 7 stripes a worker, and correct the prices of a visit and of a stop.
+2. `explain` still charges the routing and shipping of queries to the scoring, though a large job does them during the reading. It also prices a route at 205 µs, where 16 to 95 are measured.
+   Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 443 s of scoring, which is likely too much.
+3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe.
+4. A lone worker could search its readers' products in place, and write the base once.

@@ -22,7 +22,7 @@ constexpr double kMostSpareBlocks = 16;
 // An elevator's blocks. The bounds for uneven ones are shares of the spare memory, so those are fewer.
 constexpr uint64_t kUsualOpenBlocks = 24;
 constexpr uint64_t kMostOpenBlocks = 128;
-constexpr uint64_t kMostUnevenBlocks = 24;
+constexpr uint64_t kMostUnevenBlocks = 12;
 constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
 constexpr double kFewestWaitingProbes = 64;    // The sample may call for more than were expected.
 constexpr double kSpilledVisits = 16;
@@ -190,18 +190,17 @@ bool HasEvenBlocks(const JobShape& shape) {
 }
 
 uint64_t OpenMore(const MemoryBudget& budget, uint64_t open_queries, Layout& layout) {
+  const uint64_t most_blocks = HasEvenBlocks(budget.shape) ? kMostOpenBlocks : kMostUnevenBlocks;
   const bool keeps_rows =
       budget.tuning.block_rows() > 0 || budget.shape.like.earlier != nullptr || !layout.groups_queries();
-  const uint64_t block_rows = std::min(
-      {open_queries / kUsualOpenBlocks, kMostRidingRows, kMaxSpanCandidates / budget.shape.neighbours()});
+  const uint64_t block_rows = std::min({open_queries / std::min(kUsualOpenBlocks, most_blocks),
+                                        kMostRidingRows, kMaxSpanCandidates / budget.shape.neighbours()});
   if (!keeps_rows && block_rows > layout.block_rows()) {
     layout.set_tile_seconds(layout.tile_seconds() * static_cast<double>(block_rows) / layout.block_rows());
     SetBlockRows(budget.shape, block_rows, layout);
   }
-  layout.set_blocks_per_worker(
-      std::max<uint64_t>(layout.blocks_per_worker(),
-                         std::min(DivideUp(open_queries, layout.block_rows()),
-                                  HasEvenBlocks(budget.shape) ? kMostOpenBlocks : kMostUnevenBlocks)));
+  layout.set_blocks_per_worker(std::max<uint64_t>(
+      layout.blocks_per_worker(), std::min(DivideUp(open_queries, layout.block_rows()), most_blocks)));
   return std::max(BlockBytes(budget, layout), budget.working_bytes) - budget.working_bytes;
 }
 
@@ -230,15 +229,15 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
       fleet.memory_bytes() - std::min(fleet.memory_bytes(), PeakBytes(budget, layout, Survivors(workers)));
   const double blocks = layout.blocks_per_worker();
   const double tiles = layout.tiles_per_worker();
+  // Those that wait for an elevator make no copies of their rows.
+  const double busy = layout.has_elevator() ? std::min<double>(blocks, BusyBlocks(fleet)) : blocks;
   Bounds bounds;
   // A row of the exchange has a position, a key and an offset. All blocks are seldom at their peaks at once.
   bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
-                                   spare / (2 * blocks + tiles));
+                                   spare / (blocks + busy + tiles));
   const double candidates = 2.0 * layout.span_rows() * shape.neighbours();
-  // Those that wait for an elevator make no copies of their ids.
-  const double busy =
-      layout.has_elevator() ? std::min<double>(blocks, BusyBlocks(fleet) + blocks / 6) : blocks;
-  const double spans = std::clamp<double>(DivideUp(shape.queries, layout.block_rows()), 1, busy);
+  const double spans =
+      std::clamp<double>(DivideUp(shape.queries, layout.block_rows()), 1, busy + (blocks - busy) / 6);
   // The plan has no room for ids as long as the carried columns, and each is held at least twice. Where the
   // tables just fit, ids may still have what a process seldom uses: see RoomForIds.
   bounds.set_span_id_bytes(std::min(

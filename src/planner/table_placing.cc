@@ -368,9 +368,15 @@ struct Placer : MemoryBudget {
       training -= std::min(training / 3, working_bytes);
     const uint64_t reading = ReadingBytes(layout);
     const uint64_t further = layout.coded_rows() - std::min(layout.coded_rows(), FewestCodedRows(layout));
-    const uint64_t beside =
-        BuildingBytes(layout) + sweeps.memory + (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
-        (fleet.workers() > 1 ? reading : 0) - (further > 0 ? YieldedBytes(layout, further) : 0);
+    // An elevator would take all memory, but excluded pairs and long ids have their bounds from what is
+    // spare.
+    const uint64_t spare = !layout.has_elevator() || HasEvenBlocks(shape)
+                               ? 0
+                               : holding_bytes / (shape.excluded_pairs > 0 ? 3 : 6);
+    const uint64_t beside = BuildingBytes(layout) + sweeps.memory + spare +
+                            (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
+                            (fleet.workers() > 1 ? reading : 0) -
+                            (further > 0 ? YieldedBytes(layout, further) : 0);
     if (taken + std::max({training, reading, beside}) > holding_bytes ||
         products.scratch + sweeps.scratch > fleet.scratch_bytes())
       return std::nullopt;
@@ -416,10 +422,8 @@ struct Placer : MemoryBudget {
     }
     if (!layout.has_elevator()) return;
     const uint64_t held = std::min<uint64_t>(layout.stripes(), kMostSharesHeld * layout.stripes_per_worker());
-    // Long ids and excluded pairs have their bounds from what stays spare.
     const uint64_t kept =
-        (held - std::min(held, StripesAfterLoss(layout, Survivors(workers)))) * RoomOfStripe(layout).memory +
-        (HasEvenBlocks(shape) ? 0 : holding_bytes / 6);
+        (held - std::min(held, StripesAfterLoss(layout, Survivors(workers)))) * RoomOfStripe(layout).memory;
     const uint64_t spare = std::max(SpareRoom(layout, workers).memory, kept + 1) - kept - 1;
     const uint64_t wanted = std::max(held * StripeRows(layout), layout.coded_rows());
     const uint64_t room = spare > 0 ? spare + YieldedBytes(layout, wanted) : 0;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/arithmetic.h"
+#include "planner/block_sizing.h"
 #include "planner/explain.h"
 #include "planner/memory_budget.h"
 #include "support/errors.h"
@@ -112,6 +113,15 @@ TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
   EXPECT_FALSE(Predict(ProbingShape(1'000'000, shape.base_rows, 256, 20), fleet, {}).layout.has_elevator());
   shape.lists = 0;
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
+}
+
+TEST(CostModel, AnElevatorLeavesRoomForBlocksWithManyExcludedPairs) {
+  const Fleet fleet = FleetOf(600, 1, 3200);
+  JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
+  shape.excluded_pairs = shape.queries;
+  const Layout layout = Predict(shape, fleet, {}).layout;
+  ASSERT_TRUE(layout.has_elevator());
+  EXPECT_GT(BoundsOf({shape, fleet, {}}, layout).block_exclusion_bytes(), 32 * kMiB);
 }
 
 TEST(CostModel, NoJobThatFitsInMemoryGoesToScratchForAnElevator) {
