@@ -28,11 +28,11 @@ A first elevator (`23a0b062`) only loaded the values of built stripes. It gained
 |---|---|---|
 | Stripes a worker: usually, and at most | 9, 13 | 7, 15 |
 | Rows in a stripe: the mean, and the most that needs no second deal | 278,000, 313,000 | 357,000, 536,000 |
-| Open queries, of a worker's 200,000 | 27,000 | 222,000 |
+| Open queries, of a worker's 200,000 | 27,000 | All, and a third more |
 | Fewest workers that can hold the job | 416 | 280 |
 | Scratch after the loss of a quarter, GiB | 8.6 | 14.2, with 3.9 for the inbox |
 
-I expected stripes of 0.5 to 1M rows. But codes take 391 bytes a row, and the open queries 0.8 GB, so with four stripes a worker only three keep their codes, and with three only one.
+I expected stripes of 0.5 to 1M rows. But codes take 391 bytes a row, and the open queries 0.8 GB, so with four stripes a worker about three keep their codes, with three only one, and with seven six or all.
 Each lost set of codes costs two more stops for a few late queries, which no search hides. The model prices the extra visits lower, since a query goes to a holder only once. No fleet has tested that choice, and `--stripes 2400` gives the other.
 
 ## Measured
@@ -66,12 +66,12 @@ The *slice* is 600k x 7.5M x 256 in 268 lists, on four workers of one thread and
 | 10M x 10M x 256 in 1,000 MiB, by `explain` | Fits | Refused |
 
 A cluster gains, since its passes ship the base again. On three workers of 450 MiB, 60k x 450k text embeddings with long ids took 10 to 12 s with a carried column, and 6 to 7 s through an index. `5f79d8c` took 18 s and 10 to 11 s, in two and three passes,
-with a slower search. In one process, all of the elevator's reads came from the page cache there, so a real disk would widen the gap. Ten times the full job on 600 workers would come in eight waves, and is planned in 11 passes. On 6,000 it has an elevator.
+with a slower search. In one process, all of the elevator's reads came from the page cache there, so a real disk would widen the gap. Ten times the full job on 600 workers comes in eight waves and needs 130 GiB of scratch each. The model prices that within 1% of 11 passes, which need 47.
 
 ## What is left
 
 1. Time the full job with 4 and with 7 stripes a worker, and correct the prices of a visit and of a stop.
 2. `explain` still charges the routing and shipping of queries to the scoring, though a large job does them during the reading. It also prices a route at 205 µs, where 16 to 95 are measured.
-   Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 443 s of scoring, which is likely too much.
+   Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 441 s of scoring, which is likely too much.
 3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe.
 4. A lone worker could search its readers' products in place, and write the base once.

@@ -189,7 +189,8 @@ def test_under_churn_the_sample_and_short_blocks_are_stored(start_cluster, table
 def test_a_fleet_that_grows_takes_fewer_passes(nearjoin, start_cluster, tmp_path):
     nearjoin.run("generate", "--out", tmp_path, "--query-rows", "20k", "--base-rows", "1500k", "--dims", 64)
     tables = ["--queries", tmp_path / "queries", "--base", tmp_path / "base"]
-    cluster = start_cluster(2, *SMALL, env=SLOW)
+    # Two workers lack the scratch to hold all stripes at once.
+    cluster = start_cluster(2, *SMALL, "--scratch-size", "450M", env=SLOW)
     night = Night(cluster, tmp_path, [*tables, *METHODS["approx"]])
     wait_until(lambda: night.carries("ANSWER_SAMPLE"))
     for _ in range(4):
