@@ -106,7 +106,8 @@ Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vect
   on_revised_(*same);
   same->useless_workers = 0;
   same->shortage.reset();
-  same->figures.mutable_report()->clear_sat_out();
+  // A plan for other workers may use those that sat out.
+  if (!amendment) same->figures.mutable_report()->clear_sat_out();
 }
 
 }  // namespace nearjoin
