@@ -22,6 +22,7 @@ constexpr size_t kMaxSources = 8;
 constexpr double kMostShareOfWorker = 0.65;
 constexpr double kMostLoadOfMeanCopy = 2;
 constexpr double kMostCopiesOfMean = 4.0 / 3;
+constexpr double kLoadStep = 1.02;
 // Ends up to so many times the usual one are within the errors of the predicted and of the reported work.
 constexpr double kTolerablePrediction = 1.15;
 constexpr double kTolerableBacklog = 1.25;
@@ -178,12 +179,21 @@ double StripeCopies::MostLoadOfCopy() const {
   const auto workers = static_cast<double>(std::max<size_t>(held_.size(), 1));
   const double room = std::min(kMostCopiesOfMean * stripes, workers * layout_.max_stripes_per_worker());
   const double sum = std::reduce(loads_.begin(), loads_.end());
-  for (double most = std::max(kMostShareOfWorker * sum / workers, kMostLoadOfMeanCopy * sum / stripes);;
-       most *= 1.05) {
-    double copies = 0;
-    for (const double load : loads_) copies += std::ceil(load / most);
-    if (copies <= std::max(room, stripes)) return most;
-  }
+  // Of all stripes, and of the hot ones.
+  const auto copies_for = [&](double most) {
+    std::pair<double, double> copies;
+    for (const double load : loads_) {
+      copies.first += std::ceil(load / most);
+      copies.second += load > most ? std::ceil(load / most) : 0;
+    }
+    return copies;
+  };
+  double most = std::max(kMostShareOfWorker * sum / workers, kMostLoadOfMeanCopy * sum / stripes);
+  // If half of the workers would hold a hot stripe, all do, so that each has work to give or to take.
+  while (2 * copies_for(most).second >= workers && copies_for(most / kLoadStep).second <= workers)
+    most /= kLoadStep;
+  while (copies_for(most).first > std::max(room, stripes)) most *= kLoadStep;
+  return most;
 }
 
 // The heaviest of the stripes with the fewest copies goes to the least busy of the workers with the fewest

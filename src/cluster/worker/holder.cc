@@ -180,12 +180,14 @@ std::map<uint32_t, double> Holder::SecondsOfTiles() const {
   double all = 0;
   double since = now;
   const auto add = [&](const Ticket& first, double queries) {
-    if (first.standing == TileKey::SPARE || !StripeAt(first.stripe)) return;
+    if (!StripeAt(first.stripe)) return;
     const bool is_home = first.standing == TileKey::HOME;
     const double pace =
         paces_[is_home].Or(is_home ? paces_[false].Or(0) : kShareOfVisitor * paces_[true].Or(0));
-    // The other holder counts an offer too.
-    const double seconds = (kLeastSeconds + queries * pace) * (first.is_shared && !first.is_parked ? 0.5 : 1);
+    // A tile of a shared stripe waits at a second holder too.
+    const bool is_shared = context_.routes().HoldersOf(first.stripe).size() > 1;
+    const double seconds =
+        (kLeastSeconds + queries * pace) * (is_shared && first.standing != TileKey::FLOORLESS ? 0.5 : 1);
     left[first.stripe] += seconds;
     all += seconds;
     if (first.standing != TileKey::FLOORLESS) since = std::min(since, std::max(first.offered_at, built_at_));

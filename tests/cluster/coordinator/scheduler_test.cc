@@ -146,6 +146,53 @@ TEST_F(SchedulerTest, ASwampedWorkerReadsNoMoreUntilItHasCaughtUp) {
   EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre("b"));
 }
 
+TEST_F(SchedulerTest, TheChunksOfTheOneReaderThatAStripeStillWaitsForAreReadElsewhere) {
+  for (const char* worker : {"e", "f", "g", "h"}) says[worker] = says["a"];
+  plan.mutable_layout()->set_exchanges_base(true);
+  plan.mutable_steps(kReading)->set_kind(Step::READ_BASE);
+  plan.mutable_steps(kReading)->set_reads_input(true);
+  plan.mutable_steps(kReading)->set_products_per_worker(2);
+  const TaskId chunk{kReading, 0};
+  Lead({});
+  const Address slow = Finish(chunk);
+  Finish({kReading, 1});
+  const auto readers_after = [&](int beats) {
+    while (beats-- > 0) Beat();
+    return WhoHas(chunk);
+  };
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_is_swamped(true);
+  EXPECT_THAT(readers_after(300), IsEmpty());
+  for (auto& [worker, heartbeat] : says) heartbeat.set_is_swamped(worker == slow);
+  EXPECT_THAT(readers_after(10), IsEmpty());
+  ASSERT_THAT(readers_after(20), SizeIs(1));
+  EXPECT_EQ(*Routes().KeeperOf(kReading, 0), slow);
+  const Address next = Finish(chunk);
+  EXPECT_NE(next, slow);
+  EXPECT_EQ(*Routes().KeeperOf(kReading, 0), next);
+  EXPECT_THAT(OrdersFor(slow).spares(), SizeIs(1));
+  EXPECT_THAT(OrdersFor(next).spares(), IsEmpty());
+}
+
+TEST_F(SchedulerTest, BlocksGoToTheHoldersOfTheirHomesBeforeThoseAreReadyButNoneGetsOverItsShare) {
+  const std::vector<uint32_t> homes{3, 3, 3, 3, 2, 2, 1, 1, 1, 0, 0, 0};
+  plan.mutable_layout()->set_stripes(4);
+  plan.mutable_steps(kScoring)->set_tasks(homes.size());
+  plan.mutable_steps(kScoring)->set_tasks_per_worker(4);
+  Progress read;
+  for (const uint32_t range : {0, 1})
+    *read.add_receipts()->mutable_task() = TaskId{kReading, range}.ToProto();
+  read.mutable_receipts(0)->mutable_home_stripes()->Assign(homes.begin(), homes.end());
+  Lead(read);
+  size_t at_home = 0;
+  for (const Address& worker : says | std::views::keys) {
+    const Orders orders = OrdersFor(worker);
+    EXPECT_THAT(orders.tasks(), SizeIs(3));
+    for (const Task& block : orders.tasks())
+      at_home += homes[block.index()] == orders.holdings(0).stripe() ? 1 : 0;
+  }
+  EXPECT_EQ(at_home, 11);
+}
+
 TEST_F(SchedulerTest, AStepOfOneTaskGoesToAWorkerThatHasBeenQuick) {
   plan.mutable_steps(kScoring)->set_tasks(1);
   Lead({});
