@@ -81,6 +81,11 @@ int Measure(const Scale& scale, const std::string& only) {
         name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
         run.blocks_redone, run.counters.tasks_redone(), run.counters.stripes_reloaded(),
         run.shipped_bytes / 1e9, run.store_bytes / 1e9, run.slow_downs, run.failure);
+    for (const auto& [kind, count] : run.messages)
+      std::cout << std::format("  {:8} for each worker: {}\n", count / scale.workers, kind);
+    for (const Phase& phase : scale.probes ? run.timeline : std::vector<Phase>())
+      std::cout << std::format("  {:6.1f} to {:6.1f} s  {}\n", phase.began_seconds(), phase.ended_seconds(),
+                               phase.activity());
   }
   return std::ranges::all_of(trials, [](const Trial& trial) { return trial.figures.failure.empty(); }) ? 0
                                                                                                        : 1;
@@ -130,6 +135,10 @@ int main(int argc, char** argv) {
   measure->add_option("--workers", scale.workers)->check(CLI::PositiveNumber);
   measure->add_option("--queries", scale.queries)->check(CLI::PositiveNumber);
   measure->add_option("--base-rows", scale.base_rows)->check(CLI::PositiveNumber);
+  measure->add_option("--dims", scale.dims)->check(CLI::PositiveNumber);
+  measure->add_flag("--approx", scale.probes, "Queries probe, and some stripes are hot");
+  measure->add_option("--most-chunks", scale.most_chunks, "Fewer and larger ones are quicker to simulate");
+  measure->add_option("--at", scale.blow_seconds, "Every loss comes so many seconds after the submit");
   measure->add_option_function<uint32_t>("--stripes",
                                          [&](uint32_t count) { scale.tuning.set_stripes(count); });
   measure->add_option_function<uint32_t>("--copies", [&](uint32_t count) { scale.tuning.set_copies(count); });

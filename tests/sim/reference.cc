@@ -15,8 +15,10 @@ namespace {
 
 constexpr uint32_t kAllLists = 1000;
 
+}  // namespace
+
 Auditor::Answer RunUndisturbed(const Job& wanted) {
-  constexpr double kLongestSeconds = 60;
+  constexpr double kLongestSeconds = 600;
   std::deque jobs{wanted};
   if (!wanted.spec.index().empty()) jobs.push_front(IndexJobFor(wanted, "index"));
   const bool refreshes = jobs.front().spec.kind() == JobSpec::INDEX && wanted.earlier_base;
@@ -54,6 +56,8 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   Require(world.failure().empty(), "an undisturbed job to pass, but " + world.failure());
   return rows;
 }
+
+namespace {
 
 // Such a condition is a threshold of each query's own.
 bool DropsWorseScores(const JobSpec& spec) {

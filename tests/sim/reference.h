@@ -5,6 +5,9 @@
 
 namespace nearjoin::sim {
 
+// What one worker gives.
+Auditor::Answer RunUndisturbed(const Job& wanted);
+
 // For an exact join, brute force says. For APPROX and an index, one undisturbed worker does, and brute
 // force checks what it can of that. Throws if that check fails.
 Auditor::Answer RightAnswer(const Job& job);

@@ -7,6 +7,7 @@
 #include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/process.h"
+#include "sim/reference.h"
 #include "sim/slow_holders.h"
 #include "sim/stand_in.h"
 #include "sim/user.h"
@@ -16,6 +17,11 @@ namespace {
 
 constexpr double kSubmitSeconds = 10;  // When all workers have joined.
 constexpr double kSlowStoreFactor = 10;
+
+template <typename Body>
+std::string KindOf(const Body& message) {
+  return std::string(Body::descriptor()->FindFieldByNumber(message.body_case())->name());
+}
 
 void Strike(World& world, Blow blow, std::vector<Address> workers) {
   world.dice.Shuffle(workers);
@@ -98,7 +104,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
                       std::bind_front(&StandIn::ObjectBytes, &stand_in)};
   job.queries.Write(world.store);
   job.base.Write(world.store);
-  auditor.Expect(job, Solve(job.spec, job.queries, job.base));
+  auditor.Expect(job, scale.probes ? RunUndisturbed(job) : Solve(job.spec, job.queries, job.base));
 
   const std::vector<Address> coordinators{"leader", "standby"};
   for (const Address& address : coordinators) {
@@ -129,9 +135,12 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   SlowHolders slow_holders(total_speed / scale.workers, layout.copies());
   world.on_delivery = [&](const Machine& to, const Message& message) {
     slow_holders.Note(to, message);
-    if (message.peer().has_question()) stand_in.NoteQuestion(message.peer().question());
+    if (scale.probes) ++figures.messages[message.has_peer() ? KindOf(message.peer()) : KindOf(message)];
+    if (message.peer().has_question() && !message.peer().question().has_to_park())
+      stand_in.NoteQuestion(message.peer().question());
     for (const Task& task : message.orders().tasks()) {
-      if (task.step() >= scoring) owners[TaskId::Of(task)].insert(to.address);
+      if (task.step() == scoring || (task.step() > scoring && !scale.probes))
+        owners[TaskId::Of(task)].insert(to.address);
     }
   };
   world.Add({"user",
@@ -139,9 +148,9 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
                return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
              }},
             0);
-  const auto blocks = static_cast<double>(stand_in.blocks());
-  figures.ideal_seconds = blocks * layout.stripes() * layout.passes() * layout.tile_seconds() / total_speed;
-  world.timeline.After(share * figures.ideal_seconds, [&] { Strike(world, blow, workers); });
+  figures.ideal_seconds = stand_in.ScoringSeconds() / total_speed;
+  world.timeline.After(scale.blow_seconds > 0 ? scale.blow_seconds : share * figures.ideal_seconds,
+                       [&] { Strike(world, blow, workers); });
   world.at("leader").messages = 0;
   world.at("leader").message_core_seconds = 0;
   world.timeline.RunUntil(kSubmitSeconds + scale.longest_seconds,
@@ -161,6 +170,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   figures.slow_shard_bytes = world.slow_shard_bytes;
   figures.slow_downs = world.slow_downs;
   figures.counters = ending.report().counters();
+  figures.timeline.assign(ending.report().timeline().begin(), ending.report().timeline().end());
   figures.shuffled_per_k = static_cast<double>(figures.counters.shuffled_candidates()) /
                            static_cast<double>(job.queries.Rows().size()) / StandIn::kK;
   for (const auto& [block, its_owners] : owners) figures.blocks_redone += its_owners.size() - 1;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "plan/plan.pb.h"
 #include "sim/world.h"
@@ -12,7 +14,10 @@ namespace nearjoin::sim {
 struct Scale {
   uint32_t workers = 1000;  // Of one core and 4 GiB.
   uint64_t queries = 4'000'000;
-  uint64_t base_rows = 50'000'000;  // Of 64 dimensions.
+  uint64_t base_rows = 50'000'000;
+  uint32_t dims = 64;
+  bool probes = false;       // The join is APPROX, and a fifth of its queries fall in a few large clusters.
+  uint32_t most_chunks = 0;  // If set, the chunks are so few and larger, which is far quicker to simulate.
   Tuning tuning;
   bool sorted = false;  // The base, by cluster.
   // Otherwise each block asks one reader for its queries and not all, which is far quicker to simulate.
@@ -28,6 +33,7 @@ struct Scale {
   double slow_shard_bytes_per_second = kUnlimited;
   double message_core_seconds = 0;
   double byte_core_seconds = 0;
+  double blow_seconds = 0;  // If set, blows fall so long after the submit.
   double longest_seconds = 3600;
 };
 
@@ -68,9 +74,12 @@ struct Figures {
   uint64_t copies_for_slow_holders = 0;
   uint64_t tiles_from_slow_holders = 0;
   Counters counters;
+  std::vector<Phase> timeline;
+  std::map<std::string, uint64_t> messages;  // By their kinds.
 };
 
-// The blow falls at `share` of the ideal time. The result is checked against brute force.
+// The blow falls at `share` of the ideal time. The result is checked against brute force, or against one
+// undisturbed worker's if the queries probe.
 Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0);
 
 // With a tenth of the store's speed. It fails if that takes over ten times as long, or makes more work

@@ -274,6 +274,26 @@ TEST_F(Simulator, WholeStripesGoOnScoringWhileLostOnesAreRebuilt) {
   EXPECT_LT(rough.seconds, calm.seconds + left / 3 + reading_again);
 }
 
+TEST_F(Simulator, OnlyTheSearchFollowsTheLastReadOfAJoinThatProbes) {
+  const Scale scale{.workers = 8,
+                    .queries = 1'600'000,
+                    .base_rows = 20'000'000,
+                    .dims = 256,
+                    .probes = true,
+                    .most_chunks = 160,
+                    .store_bytes_per_second = 100e6};
+  const Figures figures = RunAtScale(scale);
+  ASSERT_EQ(figures.failure, "");
+  ASSERT_TRUE(figures.layout.deals_by_sample());
+  const auto end_of = [&](const std::string& activity) {
+    const auto phase = std::ranges::find(figures.timeline, activity, &Phase::activity);
+    return phase != figures.timeline.end() ? phase->ended_seconds() : INFINITY;
+  };
+  EXPECT_LT(end_of("grouping the queries"), end_of("reading the queries") + 2);
+  EXPECT_LT(end_of("choosing how far to probe"), end_of("reading the base") / 2);
+  EXPECT_LT(end_of("loading the base"), end_of("reading the base") + 3);
+}
+
 TEST_F(Simulator, AThrottledQuarterCostsLittleMoreThanADeadOne) {
   Scale scale{.workers = 16, .queries = 200'000, .base_rows = 4'000'000};
   scale.tuning.set_stripe_by(Tuning::LISTS);

@@ -2,7 +2,7 @@
 // and the bandwidth of the real ones.
 #pragma once
 
-#include <map>
+#include <unordered_map>
 
 #include "sim/scale.h"
 #include "sim/workload.h"
@@ -18,21 +18,25 @@ class StandIn {
 
   const Job& job() const { return job_; }
   const Layout& real_layout() const { return real_; }
-  uint64_t blocks() const { return blocks_; }
+  // Of all tiles, on one worker.
+  double ScoringSeconds() const;
 
   // Turns the plan of the tiny job into one with the steps and the costs of the large one.
   void GiveRealCosts(Plan& plan);
 
   // The size of an answer depends on what was asked.
-  void NoteQuestion(const Question& question) { questions_[question.number()] = question; }
+  void NoteQuestion(const Question& question);
   // See RealSizes.
   double PayloadBytes(const PeerMessage& message, double tiny_bytes) const;
   double ObjectBytes(const std::string& url, double tiny_bytes) const;
 
  private:
   double AnswerBytes(const Question& question, double tiny_rows, double tiny_bytes) const;
+  uint64_t RealLists() const;
   double FindingBytes(Step::Kind kind) const;
 
+  const Scale scale_;
+  const double row_bytes_ = 8 + 4 * scale_.dims;
   Layout real_;
   uint64_t blocks_;
   Job job_;
@@ -42,7 +46,7 @@ class StandIn {
   double sample_ratio_ = 0;
   double list_ratio_ = 0;
   std::vector<Step::Kind> kinds_;  // By step.
-  std::map<uint64_t, Question> questions_;
+  std::unordered_map<uint64_t, Question> questions_;
 };
 
 }  // namespace nearjoin::sim
