@@ -30,9 +30,9 @@ void StripeRoom::CodeForGood(const StripeLog& stripe, const Findings& findings) 
 }
 
 void StripeRoom::Adopt(const StripeLog& stripe) {
-  const std::lock_guard lock(mutex_);
+  if (!plan_.layout().has_elevator()) return;
   for (const Piece& piece : stripe.pieces()) {
-    if (piece->codes()) coded_.push_back(piece);
+    if (piece->codes()) DropCodes(piece, stripe.pieces());
   }
 }
 

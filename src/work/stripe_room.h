@@ -23,7 +23,7 @@ class StripeRoom {
 
   // For a plan without an elevator. The codes then stay.
   void CodeForGood(const StripeLog& stripe, const Findings& findings);
-  // Counts the codes that an earlier job has left in the stripe.
+  // Counts the codes that an earlier job has left in the stripe, and drops others if they pass the room.
   void Adopt(const StripeLog& stripe);
 
   // Drops codes to make room for reading a chunk of the base, until the result is destroyed.

@@ -150,6 +150,10 @@ TEST_F(StripeRoomTest, SweepsKeepTheSameCodesAlsoInTheNextJob) {
   for (const auto& stripe : stripes) work_->AdoptStripe(*stripe);
   work_->OpenStripe(*stripes[2], {});
   EXPECT_THAT(WhichAreCoded(stripes), ElementsAre(true, true, true, false));
+
+  Begin(kRows, 2 * kRows);
+  for (const auto& stripe : stripes) work_->AdoptStripe(*stripe);
+  EXPECT_THAT(WhichAreCoded(stripes), ElementsAre(true, false, true, false));
 }
 
 TEST_F(StripeRoomTest, CodesMakeWayOnlyWhileAChunkIsRead) {
