@@ -19,7 +19,7 @@ bool FiltersPoorly(const PreparedShard& shard, const ShardInput& input) {
   const SearchCounts work = FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
   const uint64_t needed = sample.matrix.rows * table.room().k;
   const double share = std::max(kLeastShare, ShareScoredWithFloors(input));
-  return work.rescored > needed + work.pairs / kPairsPerRescoring / share;
+  return work.rescored > needed + work.pairs / (share * kPairsPerRescoring);
 }
 
 }  // namespace
