@@ -143,6 +143,7 @@ std::vector<std::vector<int64_t>> Circles::Around(kmeans::RoughPoints& points,
 void Ranking::Reset(std::span<int32_t> costs) {
   costs_ = costs;
   weigh_all_ = nullptr;
+  circle_ = lists_;
   sorted_.clear();
   SortFurther(std::exchange(asked_, 0) * 5 / 4);
 }
@@ -151,6 +152,7 @@ void Ranking::Reset(std::span<int32_t> costs, std::vector<int64_t>& circle, std:
   costs_ = costs;
   weigh_all_ = std::move(weigh_all);
   sorted_.swap(circle);
+  circle_ = sorted_.size();
   hwy::VQSort(sorted_.data(), sorted_.size(), hwy::SortAscending());
   for (const int64_t key : sorted_) costs_[static_cast<uint32_t>(key)] = static_cast<int32_t>(key >> 32);
   if (sorted_.empty()) SortFurther(0);

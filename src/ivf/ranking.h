@@ -36,9 +36,9 @@ class Ranking {
   }
 
   double least_cost() const { return static_cast<double>(sorted_.front() >> 32); }
-  // How many of the first ranks have been weighed: those of the circle, or all.
-  size_t weighed() const { return weigh_all_ ? sorted_.size() : lists_; }
-  // How much more such a list costs than the cheapest.
+  // How many ranks its circle has. Without one, that is all.
+  size_t circle() const { return circle_; }
+  // How much more a list costs than the cheapest. If there is a circle, the list has been ranked.
   double ExcessOf(uint32_t list) const { return costs_[list] - least_cost(); }
   size_t CountCheaperThan(uint32_t list);
   // The mean distance from the first list's centroid to those of the next few.
@@ -48,6 +48,7 @@ class Ranking {
   void SortFurther(size_t wanted);
 
   size_t lists_;
+  size_t circle_ = lists_;
   size_t asked_ = 0;
   std::span<int32_t> costs_;
   std::function<void()> weigh_all_;  // Empty once all are weighed.

@@ -244,19 +244,21 @@ std::vector<uint32_t> Router::ListsOfStray(const View& view, size_t probed, cons
                                            double missed_share) const {
   constexpr size_t kGroup = kmeans::Panel::kGroup;
   Ranking& ranking = view.ranking;
-  // It weighs more lists for as long as twice the ranks promise clearly more.
-  for (size_t rank = probed; ranking.weighed() < ranking.size();) {
+  // It looks past its circle for as long as twice the ranks promise clearly more.
+  size_t seen = ranking.circle();
+  for (size_t rank = probed; seen < ranking.size();) {
     double promised = 0;
     for (const size_t end = std::min(ranking.size(), 2 * rank + kGroup); rank < end; ++rank)
       promised += ProspectOf(view, ranking[rank]).RowsWithin(haul.farness);
+    seen = std::max(seen, rank);
     if (4 * promised <= missed_share * haul.rows) break;
   }
   std::vector<bool> is_probed(ranking.size());
   for (size_t rank = 0; rank < probed; ++rank) is_probed[ranking[rank]] = true;
   std::vector<uint32_t> others;
   std::vector<Prospect> prospects;
-  for (uint32_t i = 0, weighed = ranking.weighed(); i < weighed; ++i) {
-    const uint32_t list = weighed < ranking.size() ? ranking[i] : i;
+  for (uint32_t i = 0; i < seen; ++i) {
+    const uint32_t list = seen < ranking.size() ? ranking[i] : i;
     if (is_probed[list]) continue;
     others.push_back(list);
     prospects.push_back(ProspectOf(view, list));
