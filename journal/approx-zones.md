@@ -1,20 +1,17 @@
 # APPROX: zones of lists
 
-Seeking is in the history (`5877d881`, `2d18b80d`), and `79085100` took it out of the tree. It returns once the simulator and the fault run reach it, its end-to-end test proves that it seeks,
-and the generation is raised. Its first version let a job's rows depend on the job before, through kept stripes.
-
-Counts are from `count_bench`: the product's k-means and router, one limit for all queries, and a mean recall of 0.95. A join meets about 1.5 times as many pairs, for its margins. Each count is one run
-with 1,000 to 5,000 queries, and good to about a tenth. † marks k = 1, which stands for k = 20 among 10.5 times the rows; its pairs are scaled by that. Times are from a Zen 5 at three times its capacity.
-*Text* is [`generate --text-like`](text-like-data.md) in 256 dims.
+Counts are from `count_bench`: the product's k-means and router, and one limit for all queries. A join meets 1.2 to 1.5 times as many pairs, for its margins. Each count is one run with 1,000 to 5,000 queries,
+and good to about a tenth. † marks k = 1, which stands for k = 20 among 10.5 times the rows; its pairs are scaled by that. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims.
+Times are from a Zen 5 at two to three times its capacity, where equal runs differ by up to a half. Nothing here ran on a fleet.
 
 ## The problem
 
 The full job's lists have 28,000 rows, and a text-like query meets millions of rows. The plan was to make lists shorter, group them into zones, let rows choose across the zones' borders, and give each a second
 list in its own zone, so that it is shipped only once.
 
-## The counts
+## Where the pairs go
 
-Thousands of pairs (probes). *Nearest* weighs every list up to 3,000, and from there on those of 16 zones of 64.
+Thousands of pairs (probes) for a recall of 0.95, with lists that were trained for a descent. *Nearest* weighs every list up to 3,000, and from there on those of 16 zones of 64.
 
 | Data, rows | Rows a list | Descent | Nearest | And a second anywhere | 4 zones of 256 | And a second in its zone |
 |---|---|---|---|---|---|---|
@@ -49,58 +46,101 @@ Thousands of pairs (probes). *Nearest* weighs every list up to 3,000, and from t
 
 - **The descent is the largest loss, and it grows with the lists:** 1.3x among 2,000, and 1.6 to 2.2x from 30,000 on.
 - **A second list in the same zone saves no pairs,** at any size of zone. It only halves the probes. The second lists that help are those across the borders.
-- **Many small zones beat a few large ones.** Among 65,536 lists, 16 zones of 64 need 8% fewer pairs than 4 of 2,048, for a quarter of the products. Among 37,000, 64 zones save only 2 to 6% more than 16.
-- A query visits 14 zones of 256 lists at 12M rows in lists of 1,000, and 9 to 20 zones of 2,048 at 1.05B†.
+- Many small zones beat a few large ones. Probes grow as the root of the lists, so pairs fall as that.
 
-## As time
+## The first try
 
-A query costs `pairs x p + probes x e + routing + rows a query x assigning`. A pair takes 0.32 ns in a list of 28,000 and 0.64 in one of 1,000, so p is 0.31 ns and e is 330 ns. In µs, **projected** for 1.05B† with 12.5 rows a query:
+`5877d881` and `2d18b80d` clustered the centroids into zones on each worker, and weighed their lists in 16 bits, for 2.5 to 5 µs a row. At 12M rows that cost what it saved, so the number of queries decided whether rows sought.
+That let a job's rows depend on the job before, through kept stripes, and `79085100` took it out.
 
-| Lists | Routing, measured | Descent: pairs + probes | Nearest | And a second anywhere |
-|---|---|---|---|---|
-| 37,000 | About 100, estimated | 1,530 + 52 | 680 + 24 | 520 + 9 |
-| 65,536 | 190 | 1,300 + 77 | 700 + 43 | 450 + 14 |
-| 130,000 | 410 | 740 + 85 | 390 + 49 | 320 + 19 |
-| 260,000 | 220 to 470 | 560 + 130 | 340 + 84 | 190 + 22 |
+## Zones are the tree's lowest nodes
 
-Seeking the nearest list adds 2.5 to 5 µs a row, so 30 to 60 a query, and saves 600 or more. **More lists gain nothing until routing is cheaper,** since it weighs every centroid for such data. So the cap of 65,536 stays for now.
-At this size, even a free entry to a list would save under a fifth.
+I expected that zones needed a clustering of their own, since [landmarks](approx-landmarks.md) had been poor. The fault was only in their cuts. Among 16,000 lists, in NumPy:
 
-## What was built
+| Zones | Text rows whose nearest list is among the first 512; 1,024 weighed | `phrases` |
+|---|---|---|
+| Runs of 32 lists | 0.894; 0.942 | 0.870; 0.940 |
+| **The tree's lowest nodes, of about 32** | 0.967; 0.988 | 0.950; 0.980 |
+| Those after four passes of k-means | 0.968; 0.990 | 0.962; 0.988 |
+| Flat k-means, of 64 | 0.913; 0.962 | 0.905; 0.962 |
 
-`kmeans/zones` groups the centroids by k-means, on each worker, from the centroids alone. So nothing new is stored, and no zone depends on the fleet. A row weighs the zones' middles in 8 bits, and the lists of the 16 nearest
-in 16 bits: about 2,400 products among 53,000 lists. Spilling uses the same from 3,000 lists on, where weighing all took 11 µs among 12,000 lists and zones take 4.4. A query's own list is found by the same call as a row's.
+So nothing more is trained or stored, the lists are already numbered by zone, and the trees of old indexes have zones too. From 1,024 zones on, the root's children are zones of zones, which lost no pairs.
 
-The training counts the share of its unseen rows that the tree *misplaces*. It is 0.2 to 0.4 for text, 0.09 for `patches`, and 0.05 for Gaussian clusters, and the pairs saved were 0.7 to 3 times that share.
-Rows seek if that share of a query's rivals, over all queries, repays the products. The queries count only to within a factor of two, so that the stripes of one night still serve the next. An index keeps the descent.
+## Seeking
+
+A row weighs the middles, and then the groups of 32 lists that its nearest zones touch. Both are in 8 bits, in batches that share each reading of a group, and a blurred group is weighed again in 16.
+That takes 1.1 to 1.9 µs among 4,685 lists, where a descent takes 0.8 to 1.4, and 2.5 to 4 µs among 53,000 or 128,000. The products alone would take 0.6 and 1.5 µs at two multiplies a cycle.
+It is cheap enough to need no choice: every join that calibrates seeks, unless it has an index or `--match-on`. The tree records that, so no row can be placed another way. Training and tallies assign rows alike.
+
+Thousands of pairs (probes), at a recall of 0.96, or 0.95 where starred:
+
+| Data | Lists | Descent | Those lists, sought | Trained as sought | And a second list |
+|---|---|---|---|---|---|
+| `patches`* | 1,700 | 15.8 (12) | 14.0 | 13.1 (10) | 12.4 (5) |
+| `phrases`* | 1,893 | 139 (118) | 109 | 97 (92) | 45 (21) |
+| Text, 12M* | 4,685 | 297 (110) | 225 | 203 (75) | 148 (27) |
+| Text, 1.05B† | 53,000 | 5,340 (243) | | 2,720 (123) | |
+| | 128,000 | | | 1,590 (174) | |
+| Generated clusters, 210M† | 53,000 | 149 (36) | | 113 (27) | |
+
+| Option | Its own effect |
+|---|---|
+| 8, 12 or 24 zones in place of 16 | Pairs +8%, +2% and -1% among 53,000 lists; +5% and +1% among 4,685 |
+| Only middles within 1.2 times the nearest one's squared distance, in place of 1.4 | +3% on `phrases` and +7% on `patches`, for a third less time |
+| All lists, for rows that spill | 5% fewer pairs on `phrases`, for 1.5 times the time. So they seek like the others, and shadows are gone |
+| 17, 68 or 136 training rows a list, in place of 34 | +15%, -5% and -8%. More cost about what they save |
+| Eight of Hartigan's passes in place of four | -1% |
+| Training in branches, which cross their borders once | +5%. Hartigan's rule in that pass gives 2% back, and so does a second pass. Neither was kept |
+| Spread weights of 0.75 and 1 | No better than 0.25 or 0.5 |
+
+A row that seeks cannot part a cluster that is tighter than the lattice's step. A calibrated rule could not tell such lists apart either.
+
+## Routing
+
+The landmarks' circles grew one query at a time, and read each further group from memory for that query alone. A text query needs a quarter of all groups, so even with good zones they lost to weighing all.
+Now a batch of 256 queries weighs one circle each, and stores only the costs under a bound, which a few evenly spaced lists give. Past that, a query weighs all lists.
+
+| Among 53,000 text lists | µs a query | Pairs, over those of weighing all: 12M rows; 1.05B† |
+|---|---|---|
+| All lists | 95 to 180 | |
+| Growing circles of zones | 190 to 290 | +1% |
+| Those with 4 or 8 times the exceptions | 180; 160 | +6%; +14% |
+| One circle, of 80% of the groups | 80 to 120 | 0; 0 |
+| Of 34% | 40 to 70 | +1.4%; 0 |
+| Of 26% | 43 to 60 | +2.4%; -1% |
+
+It enters 0.4 zones for each middle under the bound, which is about 29% of the groups. Their products would take 11 µs. Generated clusters take 37 µs for unsorted queries.
+Calibration rates each neighbour's list, so 15% of its queries weigh all lists.
+
+## How many lists
+
+From a glance at the base, the planner knows whether queries will probe tens of lists or hundreds. `ListsToSeek` then adds lists while the pairs that they save repay entering, routing and training.
+The whole fleet waits for the training, so its price grows with the base. Memory bounds them at 3.3 times the root of the rows: the full job gets 127,808 lists if it is text, and keeps 53,027 for generated clusters.
+At 183,000 the counts promise a further 1.2x, but workers of 3,050 MiB already have no room for an elevator at 128,000. A branch has 640 lists at most, so more lists train on more workers.
 
 ## Whole joins
 
-On 3 cores, at a load of 80 to 200 on 32, where equal runs differed by a fifth. Times are user and system core-seconds. Recall and worst tenth are against an exact join of 4,000 queries, or 2,000 for text.
-*Before* is the commit before zones. On `phrases`, 0.3.0 meets the same pairs and has the same recall as that, and took 47.
+User and system core-seconds in one process, against 0.3.0, and so with the cheaper sieve too. Recall and worst tenth are by brute force on 3,000 queries. All but text ran side by side on the same cores.
 
-| Join | | Thousand pairs (probes) | Recall, worst tenth | Time |
+| Join | | Thousand pairs | Recall, worst tenth | Time |
 |---|---|---|---|---|
-| `phrases`, 350k x 2M, 1,893 lists | Before | 188 (149) | 0.957, 0.815 | 74, 55, 47 |
-| | Seeking, among all lists | 163 (136) | 0.959, 0.801 | 47, 44, 42 |
-| Text, 1M x 12M in float16, 4,685 lists | Before | 445 (148) | 0.957, 0.826 | 250 |
-| | Seeking, in zones | 340 (114) | 0.959, 0.831 | 246 |
-| 600k x 7.5M in 12 Gaussian clusters | Both; it does not seek | 227 (99) | | |
+| `phrases`, two seeds | 0.3.0 | 188, 179 | 0.960, 0.820; 0.959, 0.817 | 62.9, 63.4 |
+| | Now | 162, 152 | 0.960, 0.811; 0.960, 0.807 | 57.1, 56.7 |
+| `patches`, two seeds | 0.3.0 | 25, 27 | 0.957, 0.763; 0.962, 0.778 | 32.6, 32.1 |
+| | Now | 26, 23 | 0.961, 0.775; 0.959, 0.772 | 34.1, 31.8 |
+| Text, 1M x 12M | 0.3.0 | 449 | 0.961, 0.836 | 334, and 273 under a lighter load |
+| | Now, in 5,857 lists | 304 | 0.959, 0.841 | 249, and 273 before the sieve's change, under a heavier load |
+| The slice, with held-out queries' recalls | 0.3.0 | 227 | 0.964, 0.867 | 210 |
+| | Now | 208 | 0.959, 0.855 | 180 |
 
-So `phrases` gains about 1.1x, with a worst tenth that is 0.014 lower for this one seed. At 12M rows, seeking costs about what it saves, in one run each. **The target of 1.5x there is missed.**
-The gain should come with larger jobs, and is so far only counted. With the default lists of about 1,100, 4,700 and 15,000, the counts of 1.2M, 12M and 126M† give 69, 220 and 875 thousand pairs. So a tenfold base still
-costs three to four times the pairs, where the target is two.
-
-Seeded worlds at first hardly reached seeking, since it needed 192 dims and no spilling. The seed may now waive the dims.
+**The targets of 1.25x and 1.5x are missed.** Counting pairs is at most a quarter of these joins. Suspects and offers do not fall with better lists, and up to a fifth is the system clearing new pages.
+With the default lists, a query meets 203,000 rows of 12M and 1.6M of 1.05B†. That is 2.9 times for each tenfold, where the target is two.
 
 ## What is left, in order
 
-1. **Route through zones.** Landmarks stand for runs of consecutive lists, which are poor groups without clusters. With the panel in the zones' order, `Circles` should rank a few thousand lists in place of all.
-   Numbering the lists by zone would also cut the zones that a query visits by a tenth.
-2. **Then lift the cap.** The counts give another 1.6x at 8,000 rows a list. `TrainingRows` stops at 3 GiB, which is 92,000 lists of 256 dims, and `ListsFor` takes 15 probes for granted, where text needs 70 to 250.
-3. **Spill large bases anywhere,** for 1.3 to 1.8x in pairs and a third of the probes. It ships and packs each row twice, and a key names the twin's list in only 15 bits.
-4. Weigh the zones' lists in 8 bits, which would save about 1 µs a row. The products are now 1.7 ns each, against a limit of about 1.1.
-5. Train, and tally the lists' sizes, as the rows are then assigned. Both still use the descent. `Loosen` gained 8 to 15% for spilled lists.
-6. Let an index seek too. It must then record that, since the indexes of 0.3.0 descend.
-7. A seeker has the centroids four times, in 7 bytes a value. It takes the place of the tree's packed nodes, which is less than that on a worker of under 6 GiB with 65,536 lists of 256 dims. The planner counts neither
-   that difference nor the time to seek. Like spilled rows, those that seek cannot part a cluster that is tighter than the lattice's step.
+1. **The most doubtful queries' margin.** `ServeTheDoubtful` gives groups of 8 to 30 sampled queries three standard errors. On `phrases` that costs 7 to 34% of the pairs, for 0.003 of the recall and 0.01 of the worst tenth.
+2. **Spill large bases anywhere,** for 1.4x in pairs and a third of the probes. It ships and packs each row twice, and a key names the twin's list in only 15 bits.
+3. Share one copy of the packed centroids between the seeker and the routers, and drop the floats. That would free half of their memory, and allow more lists.
+4. Pad zones to whole groups. About half of a row's products are with lists of other zones.
+5. Let an index seek. The way that rows seek could then never change, since a query must find its copies' lists.
+6. Under dot, a query still weighs every list in 16 bits, so it gets no more lists.
