@@ -150,7 +150,7 @@ def test_a_job_that_lacks_workers_lets_others_pass_and_keeps_its_place_for_its_o
     nearjoin, start_cluster, small_tables, endless_tables, tmp_path, next_out
 ):
     cluster = start_cluster(4, *NO_SCRATCH)
-    large = npy_tables(tmp_path, 100, 1_000_000, 64)
+    large = [*npy_tables(tmp_path, 100, 1_000_000, 64), "--passes", 1]  # So that the base does not stream.
     with queue_held(cluster, endless_tables, tmp_path):
         submit(cluster, "join", *large, "-k", 1, "--out", tmp_path / "out", *NIGHT)
         lose(cluster, cluster.workers[1:])
