@@ -83,3 +83,6 @@ floor shares. The scan itself is 39% and 29% of the two profiles.
 2. Under `--exclude`, or in a join that probes, streamed queries are read twice.
 3. Without a cluster the records of the blocks take 4 kB each, so very many queries in very little memory can still be
    refused.
+4. Scratch holds float16 tables as float32, so their self-join needs 4.6 times the table. Streaming the queries past chunk
+   stripes on scratch was tried as a last resort, and removed: for 400k x 384 it took 814 MiB of scratch in place of 1,350,
+   but needed 1 GiB of memory where the job had 600 MiB.

@@ -148,12 +148,7 @@ std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fle
   if (kept && !pays) return kept;
   auto streamed = streaming(ratio > 1 ? BASE_TABLE : QUERY_TABLE);
   if (streamed || kept) return streamed ? streamed : kept;
-  if (auto larger_kept = streaming(ratio > 1 ? QUERY_TABLE : BASE_TABLE); larger_kept || fleet.workers() > 1)
-    return larger_kept;
-  // The least that a lone worker's scratch can do with is the base, once.
-  Tuning on_scratch = tuning;
-  on_scratch.set_force_scratch(true);
-  return StreamQueries(shape, on_scratch, best_of_stripes);
+  return streaming(ratio > 1 ? QUERY_TABLE : BASE_TABLE);
 }
 
 JobShape HeldShape(JobShape shape, const Fleet& fleet, const Layout& layout) {
