@@ -135,7 +135,7 @@ def test_workers_that_wake_up_in_the_old_plan_add_no_rows(start_cluster, tables,
 
 def test_a_survivor_that_sits_out_counts_if_the_job_needs_its_room(start_cluster, tables, tmp_path):
     cluster = start_cluster(4, *SMALL, "--scratch-size", "150M", env=SLOW)
-    Night(cluster, tmp_path, [*tables, "--no-prune"])
+    Night(cluster, tmp_path, [*tables, "--no-prune"], "--passes", 1)  # A streamed base would need no room.
     slow = cluster.workers[-1]
 
     def starve_until(text):
