@@ -32,3 +32,8 @@ So a reader's chunk bypasses the cache only if each stripe takes 1 MiB of it. Fr
 The store also idled while the lists were trained, so queries are now read meanwhile if they surely fit in memory.
 
 The commit took 12 s, most of it to read every part back. That could begin during the last blocks, but a part would then go unchecked for longer. It stays.
+
+## The questions for the first draft of the new path
+
+1. Do the rule from a quarter and the inboxes really move all shipping before the last read, when links are dear and the store is slow?
+2. Which step is then furthest from the model, while there is still time to mend it?
