@@ -16,6 +16,7 @@ uint32_t FormatVersionOf(const google::protobuf::Message& record) {
   if (kind == Outcome::descriptor() || kind == Ending::descriptor()) return kEndingVersion;
   if (kind == History::descriptor() || kind->name() == "EndedJob" || kind->name() == "ResultOffer")
     return kStatusVersion;
+  if (kind->name() == "Verdict") return kVerdictVersion;
   if (kind == IndexManifest::descriptor()) return kIndexVersion;
   // A coordinator that cannot read the leader's plans must not take the lead, so it cannot read that either.
   if (kind->name() == "Leadership") return kBuildGeneration;

@@ -49,7 +49,10 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"Progress 8", 0x1d2d7868},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x6da0dedc},
       {"Outcome 3", 0xc6056ddf},     {"Ending 3", 0x8261a202},        {"EndedJob 2", 0x46a30a46},
       {"History 2", 0xbc817bbd},     {"ResultOffer 2", 0xc327433},    {"IndexManifest 6", 0xba6da849},
-      {"Verdict 1", 0x40f769f0},
+      {"Verdict 1", 0x40f769f0},     {"Plan 9", 0x6bb03ce5},          {"Progress 9", 0x6f9aa2f1},
+      {"Leadership 9", 0x22357b93},  {"messages 9", 0xf12a5b04},      {"Outcome 4", 0x2c517ce6},
+      {"Ending 4", 0x134e6d20},      {"Verdict 2", 0xe7b94a2d},       {"EndedJob 3", 0x96416762},
+      {"History 3", 0x878db1cb},     {"ResultOffer 3", 0x51ab237b},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
