@@ -23,7 +23,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The kernel's floors: how few float64 scores can a query get away with?](kernel-floors.md)
 - [The staircase: multiplying less by sharing a proof among near queries](kernel-staircase.md)
 - [The kernel's cliffs: data that sends most pairs to the float64 score](kernel-cliffs.md)
-- [Far tiles: where most of a large exact join goes](far-tiles.md)
+- [Far and near tiles: where most of a large exact join goes](far-tiles.md)
 - [Small jobs with large results](kernel-small-jobs.md)
 - [Around the kernel: fewer copies of queries, and fewer bytes of result](around-the-kernel.md)
 - [Vetting excluded rows](exclusions.md) (`--exclude`, and the cost of each option)
@@ -51,6 +51,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: never missing a copy](approx-copies.md)
 - [APPROX: the sieve's roofline, and what made a visit cheaper](approx-entering-lists.md)
 - [APPROX: zones of lists](approx-zones.md)
+- [APPROX: a dense tile on local axes lost to the sieve](dense-tile.md)
+- [APPROX: the rule from a quarter](rule-from-a-quarter.md)
 - [Generated data that is like text embeddings](text-like-data.md)
 
 ## Indexes
@@ -116,7 +118,9 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Filling stripes while the base is read](filling-stripes.md)
 - [The data path: change it in place, or build a second one?](data-path.md)
 - [Dealing stripes from samples](deal-from-samples.md)
-- [The elevator: searching a stripe with all its values in memory](sweeps.md)
+- [Stripes as logs, and sweeps over them](sweeps.md)
+- [Streaming past a small table](small-tables.md)
+- [Paying for matches, and `-k all`](every-match.md)
 - [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)
 
 ## Jobs on real machines

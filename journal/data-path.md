@@ -1,5 +1,7 @@
 # The data path: change it in place, or build a second one?
 
+Overruled by [the sweeps](sweeps.md), [the inboxes](inboxes.md) and [the rule from a quarter](rule-from-a-quarter.md): the steps below are back in the tree, and pay only together.
+
 ## The problem
 
 In [the full job](full-run.md) a worker runs our own code for under a quarter of the time. Barriers follow the last read, scoring fetches values at random from the disk, and hot stripes are copied only once they are late.
