@@ -195,6 +195,11 @@ std::map<uint32_t, double> Holder::SecondsOfTiles() const {
   for (const Ticket& offer : offers_) add(offer, offer.queries);
   for (const auto& [key, line] : elevator_.lines())
     add(*line.tickets.begin(), static_cast<double>(line.queries));
+  for (auto& [stripe, seconds] : left) {
+    const double stop = StripeAt(stripe)->is_coded() ? 0 : stop_seconds_.Usual(0);
+    seconds += stop;
+    all += stop;
+  }
   const double trusted = std::min(kTrustedWaits * (now - since), all + now - idle_since_);
   for (double& seconds : left | std::views::values) seconds *= trusted / all;
   return left;

@@ -104,6 +104,7 @@ class Holder : public Duty {
                      loading_.relay,
                      {std::bind_front(&Holder::StripeAt, this),
                       [this](double seconds) {
+                        stop_seconds_.Add(seconds);
                         if (running_.empty())
                           busy_seconds_ += std::min(seconds, context_.runtime.Now() - idle_since_);
                         idle_since_ = context_.runtime.Now();
@@ -117,6 +118,7 @@ class Holder : public Duty {
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
+  Latency stop_seconds_;
   Latency laps_;  // For a full tile.
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
