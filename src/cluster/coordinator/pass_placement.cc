@@ -6,15 +6,9 @@
 
 #include "base/arithmetic.h"
 #include "base/count_up.h"
-#include "cluster/timeouts.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
-namespace {
-
-constexpr double kWavesForAPace = 0.5;
-
-}  // namespace
 
 PassPlacement::PassPlacement(const Job& job) : job_(job) {
   for (const auto& [worker, member] : job.roster.members()) {
@@ -41,7 +35,6 @@ void PassPlacement::Add(const Address& worker) {
 }
 
 void PassPlacement::Remove(const Address& worker) {
-  recent_.erase(worker);
   if (copies_) copies_->Remove(worker);
 }
 
@@ -68,7 +61,6 @@ bool PassPlacement::Place(const TaskBoard& board) {
     if (copies_) earlier_reloads_ += copies_->reloads();
     copies_.emplace(job_.plan.layout(), *board.pass(), job_.runtime.Random());
     next_to_weigh_ = 0;
-    recent_.clear();
     for (const Address& worker : job_.crew.members()) Add(worker);
   }
   for (uint32_t step = next_to_weigh_; std::cmp_less(step, job_.plan.steps_size()); ++step) {
@@ -96,23 +88,10 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
     backlogs.awaits_store |= StepAt(job_.plan, step).kind() == Step::READ_BASE;
     if (StepAt(job_.plan, step).has_pass()) backlogs.blocks_to_come = board.LeasesOf(step).FreshPerLeased();
   }
-  const auto& [since, most] = most_to_come_;
-  if (backlogs.blocks_to_come >= most || backlogs.blocks_to_come == 0 || !copies_->Ready())
-    most_to_come_ = {now, backlogs.blocks_to_come};
-  const double waves = most - backlogs.blocks_to_come;
-  const double wave_seconds = waves >= kWavesForAPace ? (now - since) / waves : 0;
   for (const Address& worker : job_.crew.members()) {
     const Heartbeat& says = job_.crew.HeartbeatOf(worker);
     backlogs.workers[worker] = {{says.waits().begin(), says.waits().end()},
                                 says.underused() && !is_store_busy};
-    RecentWork& recent = recent_[worker];
-    recent.Hear(says, std::max(kSpeedWindowSeconds / 2, wave_seconds / 2));
-    // The rule multiplies these by the waves that are left, the open one too.
-    for (const auto [stripe, seconds] :
-         recent.Within(wave_seconds * backlogs.blocks_to_come / (1 + backlogs.blocks_to_come))) {
-      double& wait = backlogs.workers[worker].waits[stripe];
-      wait = std::max(wait, seconds);
-    }
   }
   for (const uint32_t stripe : copies_->Relieve(backlogs, now))
     job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));

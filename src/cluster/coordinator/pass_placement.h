@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "cluster/coordinator/placement.h"
-#include "cluster/coordinator/recent_work.h"
 #include "cluster/coordinator/stripe_copies.h"
 
 namespace nearjoin {
@@ -37,9 +36,6 @@ class PassPlacement : public Placement {
   std::optional<StripeCopies> copies_;  // Empty until a block is open.
   uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
   std::vector<uint32_t> home_stripes_;  // As in Receipt.
-  std::map<Address, RecentWork> recent_;
-  // When the most waves of blocks were still to come, and how many.
-  std::pair<double, double> most_to_come_;
   double relieved_at_ = 0;
   uint32_t earlier_reloads_ = 0;
   // What the routes have.
