@@ -1,17 +1,13 @@
 # Dealing stripes from samples
 
-This code is in the history, and not in the tree. [The data path](data-path.md) says why, and how to bring it back.
-
 ## The problem
 
-In [the full job](full-run.md) the lists were known at 46 s, but stripes began to fill at 177 s. After the last read came three more steps: the counts of all lists, the final deal, and the tallies of the split lists.
-They took 64 s, or 17 with prefetching. Relief then made 909 further copies of stripes, each only once it was late.
+In [the full job](full-run.md) the lists were known at 46 s, but stripes began to fill at 177 s. The deal waited for the queries to be counted, then for the slowest of 512 chunks, and then for those to be counted.
+After the last read came three more steps, which took 64 s, or 17 with prefetching. Relief then made 909 further copies of stripes, each only once it was late.
 
-The plan was to cut the stripes by the training sample, and to delete all counting for joins.
+## Which sample cuts the stripes
 
-## The training sample is too small
-
-It has 34 rows a list, and a plan has room for stripes of 9/8 of the mean. These are **measured**: the true rows of the largest stripe over the mean, if 3,000 lists are cut by that sample. The full job has 10 lists in a stripe.
+The training sample has 34 rows a list. These are **measured**: the true rows of the largest stripe over the mean, if 3,000 lists are cut by it. The full job now has about 30 lists in a stripe.
 
 | Lists in a stripe | 4 | 10 | 20 | 35 | 90 |
 |---|---|---|---|---|---|
@@ -20,80 +16,72 @@ It has 34 rows a list, and a plan has room for stripes of 9/8 of the mean. These
 | Text embeddings (`phrases`) | 1.37 | 1.29 | 1.21 | 1.16 | 1.07 |
 | The full job's own 53,027 lists | | 1.41 | | 1.19 | 1.10 |
 
-The sample also has no ids or carried columns, so it knows nothing of bytes.
+A stripe in memory has room for 9/8 of the mean, so I first gave this up. But a stripe on scratch [may be searched in pieces](sweeps.md), and then only its log needs the room.
 
 | Option | Verdict |
 |---|---|
-| Cut by the training sample, with room for stripes of 1.5 times the mean | Not built. The full job barely fits in one pass, and a holder keeps whole stripes in memory. Sorted bases and uneven rows would still need the counts, so nothing could go |
-| The same, but budget by worker and place by size | Not built. Sizes are known only after the stripes are placed, and it needs the same fallback |
-| Read a second sample of 4,000 rows a stripe during the training | Not built. It is about 15 s sooner than the first chunks (**estimated**), but the queries are read in that time, so no row waits. A small job would read half of its base twice |
-| **The first chunks are the sample** | Kept. They are now counted while the queries are read, and not after those are dealt |
-| Deal the queries from a sample | Not built. They are read first, so their deal hides behind the base's reading. Blocks would need a fallback too |
+| **The training sample, where logs have room for 1.5 times the mean** | Kept, for joins that probe on scratch. It needs no chunk, so a sorted base is shipped while it is read too. The planner first spent that room on open blocks in the full job itself, and now may not |
+| **The first chunks' counts** | Kept for all else: EXACT, stripes in memory, and an index's lists, whose sample knows neither the filter nor the newer rows |
+| No second deal at all | Not built. The sample knows no bytes, and may miss a topic, so a log could outgrow the disk and fail a sound job. The other joins need the mending anyway, and owners route again if the cuts change |
+| Cut hot stripes smaller | Not built. The cuts would depend on the queries, so kept stripes would never fit. A hot stripe's queries are shared among its copies instead |
+| A second sample of 4,000 rows a stripe | Not built. A small job would read half of its base twice |
+| Deal the queries from a sample | Not built. Blocks need exact sizes, and wait for the rule anyway. Their deal now comes after the stripes', so no row waits for it |
 
 ## One step after the last read
 
 A reader that knows the early deal tallies each chunk by its runs, while the rows are in memory. One task then asks each keeper once, and has every stripe's rows, bytes and fingerprint.
-Lists are counted only if a stripe is too large, or if there is no early deal. So that task gathers in rounds, and the tasks that add up counts run on demand.
+For the full job, that is 600 questions where there were about 110,000. No stripe is ready before it matches its tallies.
 
-For the full job, that is 600 questions where there were about 110,000, and one finding where there were two. The checks are the same: no stripe is ready before it matches its tallies.
+Lists are counted only if a stripe is too large, or if there is no early deal. One large stripe used to give all new cuts. Now its excess goes to the smallest, and only those fill again.
+With 9,000 near-copies in the last file of 2M rows, 24 workers shipped 678 MB where they had 1,280.
 
 | Option | Verdict |
 |---|---|
-| Put each stripe's sums in the chunks' receipts | Receipts are stored, and 20,700 chunks times 5,400 stripes is too much |
-| Holders report their fingerprints, and the leader adds them up before the commit | Not built. Waypoints, working files and each answer are checked against fingerprints that are known ahead. A stripe that is too large must be known before blocks begin, too |
-| Further findings that do nothing if the stripes fit | Each would cost every job a pass down the relay tree |
+| Put each stripe's sums in the chunks' receipts | Receipts are stored, and 20,700 chunks times 1,800 stripes is too much |
+| Let the tally gate only the writing of parts | Not built. Waypoints and each answer are checked against fingerprints that are known ahead. In the simulator the tally takes about a second, and the last logs end later than that |
 
-## A stripe that comes out too large
+## Loads from routed queries
 
-One such stripe used to give all stripes new cuts, and the base was shipped twice. Now its excess goes to the smallest stripes, and only those fill again. All are still cut anew if over half would change, if bytes are uneven, or if there are several passes.
-
-## Loads from a routed sample
-
-Copies were planned from each list's own queries, times a guess at their probes from the centroids. The deal now routes the calibration's sample of the queries, by a rule with a limit of 2 for every list.
 These are **measured** shares of the load that each prediction puts on the wrong stripe, among 128 stripes of 2,000 lists. The truth is the calibrated rule on tens of thousands of queries.
 
 | Prediction | Generated, 410 clusters | 60 clusters | `phrases` | `patches` |
 |---|---|---|---|---|
 | All stripes are equal | 0.19 | 0.22 | 0.12 | 0.16 |
 | Each list's own queries | 0.13 | 0.22 | 0.11 | 0.16 |
-| Those times the guess, as before | 0.14 | 0.17 | 0.24 | 0.21 |
-| Routed with a limit of 0.5 | 0.10 | 0.15 | 0.08 | 0.11 |
+| Those times a guess from the centroids | 0.14 | 0.17 | 0.24 | 0.21 |
+| 8,192 queries, routed with a limit of 0.5 | 0.10 | 0.15 | 0.08 | 0.11 |
 | **With a limit of 2** | **0.09** | **0.10** | **0.06** | **0.06** |
 | With a limit of 4 | 0.12 | 0.09 | 0.07 | 0.06 |
 | With the calibrated rule, which comes later | 0.08 | 0.09 | 0.02 | 0.06 |
 
-So on real data the old guess was worse than none, and called for 11 to 13% more copies where none were needed. A fixed number of probes gave 0.14 on the first set and on `patches`, since hot queries probe further.
-It is used under `dot`, where a limit has no usual scale. How many copies a load gets is unchanged: one for each two mean stripes, which in the full job is more than one for each 0.65 of a worker's load.
+Under `dot` a limit has no usual scale, so a fixed number of probes is used. Those 8,192 were gathered by one task, and were 14 for each of 600 workers.
+Now each reader routes about 512 of its own, and keeps what they cost in each quarter of a stripe's lists. Those sums add up like counts, and serve any deal, so no vector is shipped.
+The correction by the calibrated rule is gone: it had the small sample, and came after the copies.
 
-## On one machine
+## Placing
 
-APPROX on 100k x 2M x 64, with 24 workers of one thread on four cores, and one copy of 72 stripes. Each cell is the range of three runs in turn, with equal digests.
-The machine's load was 120 to 180 on 32 cores, so **only the bytes and the copies are sure**. The base with a new topic has 9,000 near-copies of one row in its last file.
+A hot stripe gets a copy for each 0.65 of a worker's mean load, and those copies are placed first. Cold neighbours are then placed together, the more of them the more load is shared.
+At 0.65 exactly, a fifth of the workers had no hot stripe, so nothing to take over, and went idle a minute early. So if half would have one, all get one. [Relief](relief.md) has the figures.
 
-| Base | Program | CPU, s | From the last read to the last stripe, s | Shipped, MB | Further copies |
-|---|---|---|---|---|---|
-| Shuffled, in memory | Before | 10.2-17.4 | 0.95-1.93 | 663-666 | 3 |
-| | After | 8.7-14.1 | 0.88-1.38 | 619-623 | 1 |
-| Sorted, in memory | Before | 10.5-13.9 | 0.97-1.50 | 648-676 | 11-12 |
-| | After | 9.1-12.1 | 0.83-1.14 | 641-651 | 8 |
-| Shuffled, on scratch | Before | 13.1-14.4 | 0.71-1.18 | 695-698 | 4 |
-| | After | 14.0-15.9 | 0.87-1.12 | 646-648 | 1 |
-| Sorted, on scratch | Before | 14.8-17.4 | 1.06-1.63 | 672-700 | 9-12 |
-| | After | 16.2-19.5 | 1.16-1.99 | 667-684 | 6-10 |
-| A new topic, on scratch | Before | 18.1-20.8 | 1.79-2.40 | 1,277-1,289 | 10 |
-| | After | 15.1-16.2 | 0.46-0.77 | 677-679 | 2 |
+A block is leased to a holder of the stripe with its middle key, up to an even share. So is its bundle, which is then mostly on the block's owner. Bundles stay: without them, each of a worker's 20 blocks would ask 600 readers.
 
-On scratch, "after" also searches whole stripes in memory, which came in at the same time. So its CPU there is not this change's alone.
+## Figures
 
-The routed sample's own gain is the 7% of the bytes on the shuffled base, and the mending's is the last two rows. **The single step shows no gain at this size**: counting hides behind the building of the stripes.
+APPROX with 24 probes on 200k x 2M x 64 in 60 clusters, with 12 workers on five busy cores, and 36 stripes on scratch. Each cell is the range of three runs in turn, and the last had equal digests.
+"After" has the whole new data path, so **only the copies are this change's alone**.
+
+| Base | Program | CPU, s | Shipped, MB | Further copies |
+|---|---|---|---|---|
+| Shuffled | Before | 14.0-15.5 | 737-742 | 2 |
+| | After | 13.3-15.0 | 623-626 | 0 |
+| Sorted | Before | 15.5-17.5 | 754-773 | 4-5 |
+| | After | 16.0-17.6 | 603-617 | 0 |
+
+SIMULATED
 
 ## What is left
 
-1. **Nothing here has run on a fleet.** I **estimate** the early deal at 80 to 90 s in the full job, and about 3 s for the tallies, beside the building of the stripes. The question to each keeper names every run, which is 110 kB there. It could name the early deal instead.
-2. **A sorted base has no early deal**, so it is shipped after it is read, as before. Neither sample is near enough. Stripes that may be searched in pieces would lift that, and would let the training sample serve all jobs.
-3. The early deal still waits for the slowest range of the queries, for their loads. It could go first, with the loads following.
-4. The sample has at most 8,192 queries, which is about 23 visits for each of 5,400 stripes. Cold stripes lean on the counts. Routing a larger one needs a step of its own.
-5. Relief is unchanged. One rule for further copies needs each worker's seconds of work left.
-6. **The simulator's `LossesCostLittleMoreThanTheirShare` fails**, and should come first. With one worker of 32 at a tenth of its speed, its seed takes 162 s against 137 undisturbed, and the bound is 156.
-   Over six seeds, undisturbed jobs fell from 157 to 149 s on average, and those with the slow worker went from 160 to 162. Two of the six now pass the bound, where none did. The cause is not known.
-   `simulate scale --workers 32 --queries 200000 --link inf --store inf --store-requests inf --message-cost 0 --only "one is 10x"` shows it.
+1. **Nothing here has run on 600 machines.** The deal still waits for the slowest range of the queries, for the loads.
+2. Each holder asks for each chunk by itself, which is 27,000 questions from and to each worker of the full job. Asking only once a few chunks wait at a reader would save most.
+3. Each bundle asks every reader, and ships the queries a second time unless it is on their owner.
+4. A job on kept stripes predicts its loads from the counts alone.

@@ -2,31 +2,60 @@
 
 ## The problem
 
-Two mechanisms gave a stripe more copies. One acted when its tiles waited long, and had a bound on the loads at once. The other acted when most workers were idle and its holders were not, and had none.
-That one also reckoned with a load's predicted time: 0.02 s among 256 workers on four cores, where loads took 7 s. In [the full job](full-run.md) it copied all stripes of each holder that was merely
-ending its queue, and from that very holder.
+In [the full job](full-run.md), relief first made what it was to relieve: 858 copies in 30 s, which pushed each other out. In the second run it copied all stripes of each holder that was merely ending its queue, and the tail took 68 s.
+Bounds and patience mended both, but left four mechanisms: the age of a stripe's oldest offer, most workers being idle, measured speeds, and a model of the burdens.
+None asked whether a copy would come in time. An age says nothing once all blocks are open, and speeds could not be measured where queries probe.
 
 ## The rule
 
-Both signs now count as a stripe's wait, and `Placement::Relieve` alone acts on it.
+A holder reports the seconds that each stripe's waiting tiles would take it. The leader evens those out among each stripe's holders, by their own paces (`work_left`).
+A stripe that then ends well after the median worker, for three seconds on end, gets a copy on the worker that is free first, **if it ends sooner with that copy, load included**. The predicted loads go through the same rule before any is measured.
 
-| Change | Its own gain |
+| Detail | Why |
 |---|---|
-| One bound for both signs. A stripe must also stay behind for as long as recent reliefs took to load | Among those 256, with no fault, 17 stripes were copied where 50 and 197 had been. Each is one run of APPROX on 500k x 2M x 64, with 256 and 512 stripes |
-| A busy holder gets the time that all its stripes would take to load, and is not the source | Only tested. Late first loads keep the short wait: with the long one, a slow machine held up 600 for 65 s |
-| No ready stripe is relieved while another has no ready copy | Only tested |
-| A fleet that has grown shares out the planned copies | Eight workers in a plan for two had loaded four copies in each of 13 passes. EXACT took 20.7 s against 23.5, in one pair of runs |
+| A queue counts for the blocks to come too, but only an idle worker can take those | An exact join has few blocks open, and a short queue is no free time |
+| A holder's forecast counts up to three times the age of its oldest tile | Tiles differ a hundredfold |
+| A sixteenth of the workers load at a time, and not from the late holder | Loads slow their sources and takers |
+| A holder that was relieved takes no copy, and keeps its help | With its queue gone it looked free, and was given the next late stripe |
+| A load that has outlasted most others, and the reading, is taken to need as long again | It has no tiles to report |
 
-With all changes, the 256 still copy 12 to 20 stripes. About 30 to 60 more copies follow from the loads that the sample predicts, as they should.
+## What each step gave
 
-## What could not go
+These are **simulated** means, for EXACT on 32 uneven workers with two copies of each stripe. A quarter of the way in, one worker falls to a tenth of its speed, and may cost 13.5%.
 
-The measured speeds of holders look like a third remedy for a slow one. Without their repair, one worker of 32 at a tenth of its speed cost 11% more than its share in the simulator, where the bound is 10%.
+| Relief | Seeds | Undisturbed, s | With the slow worker | The worst ratio |
+|---|---|---|---|---|
+| The four mechanisms | 6 | 157 | 158 | 1.10, and 1.18 on an earlier commit |
+| Seconds left, poured evenly among the holders, with twice the load as the price | 6 | 150 | 166 | 1.25 |
+| **By each holder's own pace, and the load's own price** | 8 | 150 | 158 | 1.12 |
+| That, if busy workers counted as a fifth idle | 8 | 150 | 156 | 1.08. Not kept, since sound fleets would copy more |
 
-Health and hung calls now take 1,672 lines of `src/cluster`, against 1,706 at `17d5bdc`. That counts the crew, roster, peers, troubles, watches, guard of the store, suspect tasks, churn and timeouts, but not the 314 lines of the store's own deadline.
-`timeouts.h` has 42 waits where it had 51. The last two to go only shared a length and a purpose with another.
+That was the failure of `LossesCostLittleMoreThanTheirShare`. The undisturbed time went from 137 to 172 s with the workers that happened to share a stripe, since nothing helped a slow pair, and the test is a ratio to that.
+My first version failed for a like reason: it took the slow holder for half of its stripe, so its partner never looked late.
+A slow store then caused needless copies, since a second copy that had been loading all along counted as given up. A first load is now late only once the reading is over.
+
+A fifth of the full job, **simulated** on 120 uneven workers with 24 hot stripes. Each is one run, and main moved between the two.
+
+| Placing | From the last stripe to the last block, s | Further copies | With a quarter lost at 330 s |
+|---|---|---|---|
+| A copy for each 0.65 of a worker's load | 145 | 29 | 83 s more |
+| **A hot stripe on every worker** | 137 | 14 | 73 s more |
+| That, and no worker takes two lost stripes before all have one | 137 | 14 | 75 s more. Not kept |
+
+Reading the lost quarter again takes 60 s of that.
+
+## A slow reader
+
+After the loss in the full job, each repair waited 150 s for one machine, whose chunks were then read again in 15 s. Now, if at most an eighth of the readers stay swamped for twice a read's time while a stripe is missing,
+each worker with room reads one of their chunks, and becomes its keeper. This is only tested: the simulator's slow workers answer questions at full speed.
 
 ## A crash that the crowd showed
 
 In two of eight runs among the 256, a worker died of a bad address. Holders were sorted with their silence as a key, which the network thread may end between two comparisons, so the sort could leave its list.
 The simulator's clock stands still within a call, and cannot show that. A unit test that changes the silence at each look crashes the old code. That this was the cause is inferred: the crash left no stack, and those runs were not repeated.
+
+## What is left
+
+1. No fleet has run this. Real tiles' paces are far noisier than the simulator's.
+2. A slow machine shows during the reading, but gets its full share of lone stripes and blocks, and is relieved only a minute into the search.
+3. A new copy is offered only some of the parked tiles at first, so it helps slowly.
