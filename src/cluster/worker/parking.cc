@@ -275,7 +275,8 @@ void Parking::OnAnswer(const Address& holder, uint64_t number) {
 // To the next copy in this block's order. Widening reaches one more, and repeats the earlier offers.
 void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
   tile.has_spares = true;
-  if (!widens && tile.visit.party->queries.size() < SizeOf("spare", 1, kFewestSpareQueries)) return;
+  const uint64_t fewest = std::min(kFewestSpareQueries, DivideUp(context_.layout().block_rows(), 16));
+  if (!widens && tile.visit.party->queries.size() < SizeOf("spare", 1, fewest)) return;
   std::vector<Address> others = HoldersFor(tile.visit.stripe);
   std::erase(others, tile.holder);
   others.resize(std::min(others.size(), widens ? tile.spares.size() + 1 : 1));
