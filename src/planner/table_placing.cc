@@ -154,10 +154,11 @@ struct Placer : MemoryBudget {
   void CutSlots(uint32_t workers, Layout& layout) const {
     layout.set_loads_per_worker(reads);
     if (!layout.exchanges_base()) return;
+    // The copy of a hot stripe would otherwise ask for every chunk once more.
+    const uint32_t held = layout.stripes_per_worker() + (layout.has_elevator() ? 1 : 0);
     // A slot of each stripe fills while the one before is put away. A lone worker fills one stripe at a time.
-    const uint32_t together = layout.values_on_scratch() && workers == 1
-                                  ? 1
-                                  : std::min(layout.stripes_per_worker(), kMostStripesFilledTogether);
+    const uint32_t together =
+        layout.values_on_scratch() && workers == 1 ? 1 : std::min(held, kMostStripesFilledTogether);
     layout.set_loads_per_worker(std::max(2 * together, std::min(reads, 8U)));
     const double room =
         holding_bytes * thrift * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
