@@ -19,7 +19,7 @@ I chose the second, and guessed that two steps would give most of the gain: cutt
 | Step | Commits | Its own gain | Why it is not in the tree |
 |---|---|---|---|
 | [The elevator](sweeps.md) | `23a0b062`, `4c8f99c2`, `05899522` | About 1.08x less CPU, on a busy machine | Fetching was only 5% of the CPU there. It reads 4 to 6 times the bytes from disk, ships more, and deletes nothing. Only real disks can judge it |
-| [Cutting by the training sample](deal-from-samples.md) | Not built | | The largest stripe is 1.19 to 1.41 times the mean, and a plan has room for 1.125 |
+| [Cutting by the training sample](deal-from-samples.md) | Built since | | The largest stripe is 1.19 to 1.41 times the mean, and a plan has room for 1.125 |
 | One tally after the last read | `2e988678` | None on 24 local workers. An estimated 14 s of the full job | With these three steps, a slow worker breaks the bound of `LossesCostLittleMoreThanTheirShare`. The cause is not known |
 | Mending a stripe that is too large | `1eeee847` | Half of the bytes, on a base with a new topic at its end | Likewise |
 | Copies from a routed sample | `b8313d72` | 7% of the bytes. On text, the misplaced load falls from 0.24 to 0.06 | Likewise |

@@ -77,7 +77,15 @@ APPROX with 24 probes on 200k x 2M x 64 in 60 clusters, with 12 workers on five 
 | Sorted | Before | 15.5-17.5 | 754-773 | 4-5 |
 | | After | 16.0-17.6 | 603-617 | 0 |
 
-SIMULATED
+`simulate scale --approx` runs the real leader and workers on a stand-in with hot clusters. These are **simulated** seconds, for a fifth of the full job on 120 workers, with the store's rate in proportion:
+
+| Lists | Queries read | Both deals | Bundles | The rule | Last read | Tally | Stripes ready |
+|---|---|---|---|---|---|---|---|
+| 10 | 19.7 | 20.3 | 28.5 | 79 | 240.0 | 241.2 | 242.0 |
+
+The leader had 740 messages a second, and each worker asked 13,500 questions. That count showed that a hot stripe's copy did not fit in its worker's cohort, and asked for every chunk again. Among 24 workers, mending that cut the questions from 3,543 to 2,565.
+
+**I gave up the run of 600 workers** after 25 minutes and about 90 simulated seconds. By then 1,800 stripes had 2,270 copies, placed within 22 s of the submit, and the leader's own functions had taken an eighth of a real core, without their libraries.
 
 ## What is left
 

@@ -42,7 +42,7 @@ A fifth of the full job, **simulated** on 120 uneven workers with 24 hot stripes
 | **A hot stripe on every worker** | 137 | 14 | 73 s more |
 | That, and no worker takes two lost stripes before all have one | 137 | 14 | 75 s more. Not kept |
 
-Reading the lost quarter again takes 60 s of that.
+Reading the lost quarter again takes 60 s of that. Offering each parked tile to all copies, and not to one, gave nothing among 24 workers: 201 s against 197, over four seeds.
 
 ## A slow reader
 
@@ -58,4 +58,4 @@ The simulator's clock stands still within a call, and cannot show that. A unit t
 
 1. No fleet has run this. Real tiles' paces are far noisier than the simulator's.
 2. A slow machine shows during the reading, but gets its full share of lone stripes and blocks, and is relieved only a minute into the search.
-3. A new copy is offered only some of the parked tiles at first, so it helps slowly.
+3. Second rounds come last, and a holder cannot report them before. They make most of the tail that is left, or so the traces suggest.
