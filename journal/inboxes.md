@@ -60,6 +60,7 @@ The first was 3.2, and the cause was in the kernel. Each stripe with a part of t
 | Option | Verdict |
 |---|---|
 | Offer every tile of a shared stripe to a second copy after 0.5 s | Among 128 workers a third of all tiles were scored twice: 76 core-seconds. Only tiles of 64 queries or more are offered now: 66 |
+| Offer a waiting tile to all other copies, and not to one | A tenth of the full job on 60 **simulated** workers scored for 155 and 151 s, against 161 and 150, with a quarter more offers and withdrawals |
 | Keep a parcel's queries once on scratch, and pick each tile's rows | Built first. Each gap is a request, and one costs 0.1 ms of a virtual machine's core |
 | Stop for a line whose neighbours are a 32nd, a quarter or all of the stripe's rows | 47.7, 51.9 and 54.6 core-seconds where few codes fit, one run each. The 32nd also suits disks whose requests are dear |
 | Judge a slow holder's work to come by its busy share, and not by its queue | Where blocks come in waves, the queue said 5 s when 20 were left, so no stripe was copied. With this one was, and 1.8 times the floor became 1.5 to 1.7. It took 70 lines, and longer jobs pass the bar anyway. See the commits "Judge the work to come by how busy each holder has been" and "...by the queues again" |
