@@ -61,7 +61,8 @@ The correction by the calibrated rule is gone: it had the small sample, and came
 ## Placing
 
 A hot stripe gets a copy for each 0.65 of a worker's mean load, and those copies are placed first. Cold neighbours are then placed together, the more of them the more load is shared.
-At 0.65 exactly, a fifth of the workers had no hot stripe, so nothing to take over, and went idle a minute early. So if half would have one, all get one. [Relief](relief.md) has the figures.
+At 0.65 exactly, a fifth of the workers had no hot stripe, so nothing to take over, and went idle a minute early. So if a quarter would have one, all get one. [Relief](relief.md) has the figures for four fifths.
+The quarter itself is not timed. I took it since on 60 real machines about half of the workers idled for the last 40 s, while the hot copies finished.
 
 A block is leased to a holder of the stripe with its middle key, up to an even share. So is its bundle, which is then mostly on the block's owner. Bundles stay: without them, each of a worker's 20 blocks would ask 600 readers.
 

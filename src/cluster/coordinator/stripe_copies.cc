@@ -97,7 +97,8 @@ void StripeCopies::Group(std::span<const uint32_t> stripes) {
   const double most_load = MostLoadOfCopy();
   double shared = 0;
   for (const double load : loads_) shared += load > most_load ? load : 0;
-  const double share = std::min(1.0, 1 / kFewestGroups + shared / std::reduce(loads_.begin(), loads_.end()));
+  const double all = std::reduce(loads_.begin(), loads_.end());
+  const double share = std::min(1.0, 1 / kFewestGroups + shared / all);
   const double most_stripes = std::round(share * layout_.stripes_per_worker());
   std::vector<uint32_t> group;
   const auto close = [&] {
@@ -109,7 +110,8 @@ void StripeCopies::Group(std::span<const uint32_t> stripes) {
     const uint32_t index = stripe - first_stripe_;
     if (index >= copies_.size() || loads_[index] > most_load) continue;
     sum += loads_[index];
-    if (static_cast<double>(group.size()) >= most_stripes || sum > most_load) {
+    if (static_cast<double>(group.size()) >= most_stripes ||
+        sum * static_cast<double>(held_.size()) > kMostShareOfWorker * all) {
       close();
       sum = loads_[index];
     }
@@ -189,8 +191,8 @@ double StripeCopies::MostLoadOfCopy() const {
     return copies;
   };
   double most = std::max(kMostShareOfWorker * sum / workers, kMostLoadOfMeanCopy * sum / stripes);
-  // If half of the workers would hold a hot stripe, all do, so that each has work to give or to take.
-  while (2 * copies_for(most).second >= workers && copies_for(most / kLoadStep).second <= workers)
+  // If a quarter of the workers would hold a hot stripe, all do, so that each has work to give or to take.
+  while (4 * copies_for(most).second >= workers && copies_for(most / kLoadStep).second <= workers)
     most /= kLoadStep;
   while (copies_for(most).first > std::max(room, stripes)) most *= kLoadStep;
   return most;

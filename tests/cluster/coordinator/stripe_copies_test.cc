@@ -472,6 +472,16 @@ TEST(StripeCopies, HotStripesAreSpreadAndColdNeighboursHeldTogetherWithEvenLoads
   EXPECT_GT(together, loads.size() * 2 / 3);
 }
 
+TEST(StripeCopies, ASmallerHotClusterIsSpreadOverMostWorkersToo) {
+  std::vector<float> loads(180, 0.75F * 60 / 174);
+  std::fill_n(loads.begin(), 6, 0.25F * 60 / 6);
+  StripeCopies placement(LayoutOf(loads.size(), 3, 6), 0, 1);
+  const auto holds_hot = [&](const Address& worker) { return StripesOf(placement, worker).at(0) < 6; };
+  EXPECT_GE(std::ranges::count_if(AddWorkers(placement, 60, loads), holds_hot), 54);
+  const std::vector<size_t> copies = Copies(placement);
+  EXPECT_THAT(std::span(copies).subspan(6), Each(1));
+}
+
 TEST(StripeCopies, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
   StripeCopies placement(LayoutOf(3, 1, 1), 0, 1);
   placement.Add("a", Holding({0}), 0);
