@@ -56,6 +56,13 @@ TEST_F(ForecastTest, BeginsWithThePlansTimesForEveryStepAndPass) {
   EXPECT_EQ(Forecast(plan).progress(), 0);
 }
 
+TEST_F(ForecastTest, BlocksThatBeginEarlyStillWaitForTheirStripes) {
+  plan.mutable_layout()->set_exchanges_base(true);
+  plan.mutable_steps(0)->set_kind(Step::DEAL_BASE);
+  plan.mutable_steps(1)->clear_after();
+  EXPECT_DOUBLE_EQ(Forecast(plan).SecondsLeft(), 65);
+}
+
 TEST_F(ForecastTest, LearnsThePaceOfLaterPassesBeforeAnyBlockHasFinished) {
   const Forecast forecast = HalfwayThroughASlowPass();
   EXPECT_NEAR(forecast.SecondsLeft(), 40 + 30 + 80, 10);
