@@ -1,0 +1,17 @@
+"""Joins under `-k all` whose matches outgrow a worker's memory."""
+
+import numpy as np
+import pytest
+from open_bugs import known_issue, setting_up
+from oracle import make_table, write_inputs
+
+
+@known_issue("neither a streamed base nor a job in passes can split a crowded block")
+@pytest.mark.parametrize("layout", [["--stream", "base"], ["--passes", 2]], ids=["streamed", "passes"])
+def test_every_match_is_given_whatever_the_layout(nearjoin, tmp_path, layout, trigger):
+    with setting_up():
+        random = np.random.default_rng(0)
+        tables = (make_table(random.standard_normal((rows, 8), dtype="f4")) for rows in (1000, 8000))
+        join = [*write_inputs(tmp_path, *tables), "-k", "all", "--min-score", 0 if trigger else 0.95]
+        rows = nearjoin.json(*join)["result_rows"]
+    assert nearjoin.json(*join, "--memory", "200M", "--threads", 2, *layout)["result_rows"] == rows
