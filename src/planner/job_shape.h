@@ -35,6 +35,7 @@ struct JobShape {
   bool filters_large_query_pages = false;  // Each read then loads a page, however few rows it has.
   bool filters_large_base_pages = false;
   bool carries_base_columns = false;
+  bool may_carry_long_values = false;  // No average bounds those of the rows that win.
   bool has_keys = false;
   uint32_t differ_columns = 0;
   uint64_t ranked_columns = 0;  // For --where, at most.

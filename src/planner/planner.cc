@@ -9,6 +9,7 @@
 #include "join/query_sample.h"
 #include "kernel/coded_shard.h"
 #include "partition/assignment.h"
+#include "partition/row_weights.h"
 #include "plan/build.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
@@ -176,6 +177,8 @@ JobShape ShapeOf(const Plan& plan) {
       .filters_large_query_pages = filters_large_pages(plan.queries()),
       .filters_large_base_pages = filters_large_pages(plan.base()),
       .carries_base_columns = !plan.spec().base().columns().empty(),
+      .may_carry_long_values = !plan.spec().base().columns().empty() &&
+                               !plan.base().attribute_schema().empty() && MayHaveLongRows(plan.base()),
       .has_keys = !plan.spec().match_on().empty(),
       .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
       .ranked_columns = RankedColumns(plan.spec(), attribute_bytes(plan.base())),

@@ -15,8 +15,6 @@ namespace {
 constexpr double kLopsided = 8;
 constexpr uint64_t kMostScanningQueries = 1 << 13;
 constexpr uint64_t kMostRowsOfSmallBase = 1 << 16;
-// Nor do the winners' carried columns wait in memory unless they could be far longer than the average.
-constexpr double kCarriedMargin = 64;
 
 constexpr double kChunkBytes = 8 * kMiB;
 constexpr double kMostChunks = 1 << 18;  // Each is in the plan.
@@ -141,8 +139,8 @@ std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fle
       (kept && kept->scratch_bytes == 0 && kept->layout.passes() == 1))
     return kept;
   const double ratio = shape.all_base_bytes() / shape.all_query_bytes();
-  const bool is_safe =
-      !shape.carries_base_columns || kCarriedMargin * AnswerBytes(shape) <= fleet.memory_bytes();
+  // A streamed base's winners wait in memory with their carried columns.
+  const bool is_safe = !shape.may_carry_long_values;
   const bool pays = ratio > 1 ? ratio >= kLopsided && shape.queries <= kMostScanningQueries && is_safe
                               : ratio <= 1 / kLopsided && shape.base_rows <= kMostRowsOfSmallBase;
   if (kept && !pays) return kept;

@@ -120,6 +120,16 @@ def test_answers_that_outgrow_the_memory_are_refused_within_it(nearjoin, tmp_pat
     assert "does not fit" in run_within(nearjoin, 250, *join, code=USAGE).stderr
 
 
+def test_long_values_of_a_few_winners_fail_no_job_that_has_scratch(nearjoin, tmp_path):
+    vectors, widths = noise(1_500_000, 32), np.full(1_500_000, 10)
+    widths[::750] = 30_000
+    join = write_inputs(
+        tmp_path, make_table(vectors[::750]), make_table(vectors, text=texts(widths)), row_group_size=50_000
+    )
+    run_within(nearjoin, 250, *join, "-k", 1, "--base-columns", "text", "--threads", 2)
+    assert read_table(tmp_path / "out").num_rows == 2000
+
+
 def test_many_readers_shuffle_little_and_a_lost_one_costs_its_share(nearjoin, start_cluster, tmp_path, large):
     cluster = start_cluster(14, "--threads", 1, "--memory", "200M", "--scratch-size", 0)
     join = ["join", "--queries", small(tmp_path, 3000), "--base", large, "-k", 5, "--no-prune"]
