@@ -37,3 +37,21 @@ The commit took 12 s, most of it to read every part back. That could begin durin
 
 1. Do the rule from a quarter and the inboxes really move all shipping before the last read, when links are dear and the store is slow?
 2. Which step is then furthest from the model, while there is still time to mend it?
+
+These are single runs on another set of machines. `9a746d4b` has the path without zones, and `d8bc455d` has both. The first run's store stalled twice for over 10 s.
+
+| | `9a746d4b` | `d8bc455d`, `--calibrate-on all` | `d8bc455d`, with a loss |
+|---|---|---|---|
+| The deals | 35 | 33 | 30 |
+| The rule | 109 | 227 | 102 |
+| The last read | 218 | 195 | 197 |
+| Scoring begins | 220 | 227 | 198 |
+| Scoring ends | 325 | 320 | 346 |
+| **Committed** | **337** | **329** | **357** |
+| Trillion pairs, and the held-out recall | 6.6, 0.975 | 4.3, 0.969 | 5.1, 0.977 |
+
+1. **Yes.** Scoring begins within 3 s of the last read, and every core is then busy for 50 s.
+2. **The rule from a quarter probed too far**: 1.57 times the pairs of `5f79d8c`'s rule, which ate most of the gain. No small run had compared pairs.
+   Then half of the fleet idled for the last 40 s, while the copies of hot stripes finished. The time left was also wrong, since blocks no longer follow the reading in the plan.
+
+In the last run, 15 workers were cut off at 251 s, with 94% of the progress made, and the leader was killed 12 s later. Reading their chunks again took 68 s. None of these three results was verified.
