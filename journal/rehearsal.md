@@ -55,3 +55,8 @@ These are single runs on another set of machines. `9a746d4b` has the path withou
    Then half of the fleet idled for the last 40 s, while the copies of hot stripes finished. The time left was also wrong, since blocks no longer follow the reading in the plan.
 
 In the last run, 15 workers were cut off at 251 s, with 94% of the progress made, and the leader was killed 12 s later. Reading their chunks again took 68 s. None of these three results was verified.
+
+## The questions for the rehearsal
+
+1. With the quarter's bias and the hot stripes mended, how do `5f79d8c` and the new program compare in turn, on the same machines?
+2. Does the result pass `verify`, and does a run with a loss give its digest? No smaller job takes the rule from a quarter by default.
