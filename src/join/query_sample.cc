@@ -309,7 +309,9 @@ Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answe
 Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
   const ivf::Truth truth = TruthOf(/*held_out=*/true, plan, answers);
   const ProbeRule& rule = findings.probing->rule();
-  const ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
+  ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
+  // No margin vouches for a quarter that flatters, so a low recall is less readily put down to chance.
+  quality.standard_error /= 3;
   const std::optional<ProbeRule> own = RuleFor(plan, findings, truth, pool);
   const double share = own ? QualityOf(plan, findings, truth, *own, pool).share : quality.share;
   const double wasted_pairs = (quality.share - share) * static_cast<double>(ExpectedMatches(plan.queries()));

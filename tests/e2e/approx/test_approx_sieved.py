@@ -47,6 +47,8 @@ def test_meets_the_recall_with_true_scores_in_order(nearjoin, tmp_path, base, ki
     ids, scores = neighbours_in(tmp_path / "out", K)
     found = -scores if metric == "l2" else scores
     assert report["method"] == "approx"
+    if kind == "spilled":
+        assert report["recall"]["mean_probes"] < 15, "without spilling it takes 23 of the 50 lists"
     assert (np.diff(found) <= 0).all()
     assert (np.diff(ids)[np.diff(found) == 0] > 0).all()
     recalls = []

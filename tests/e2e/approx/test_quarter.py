@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import pytest
 from oracle import make_table, read_rows, write_inputs
 from vectors import DIMS, clustered, recalls
 
@@ -59,15 +60,16 @@ def test_the_rule_does_not_wait_for_the_last_read(nearjoin, cluster, tmp_path):
     assert sorted(rows_of(first_chunks)) == list(rows_of(plan["approx"]["quarter"]))
 
 
-def test_a_quarter_that_flatters_costs_no_recall(nearjoin, cluster, tmp_path):
+@pytest.mark.parametrize("lists", [[], ["--lists", 400]], ids=["a little", "much"])
+def test_a_quarter_that_flatters_costs_no_recall(nearjoin, cluster, tmp_path, lists):
     random = np.random.default_rng(0)
     queries, base = random.standard_normal((QUERIES, DIMS)), random.standard_normal((BASE_ROWS, DIMS))
     on_cluster = ["--cluster", cluster.file, "--stripe-by", "lists"]
-    nearjoin.run(*approx_join(tmp_path, queries, base), *ON_QUARTER, *on_cluster, "--job-id", "survey")
-    quarter = rows_of(plan_of(cluster, "survey")["approx"]["quarter"])
+    survey = nearjoin.json(*approx_join(tmp_path, queries, base), *ON_QUARTER, *on_cluster)
+    quarter = rows_of(plan_of(cluster, survey["job_id"])["approx"]["quarter"])
     # Each query's best rows in the quarter are its copies, which any rule finds.
     base[random.choice(quarter, 2 * QUERIES, replace=False)] = np.repeat(queries, 2, axis=0)
-    join = [*approx_join(tmp_path, queries, base), "--metric", "dot", "--lists", 400]
+    join = [*approx_join(tmp_path, queries, base), "--metric", "dot", *lists]
     nearjoin.run(*join, "--calibrate-on", "all")
     rows = read_rows(tmp_path / "out")
     for layout in ([], on_cluster):
