@@ -177,7 +177,8 @@ BUGS = [
     Bug(
         "spare products that the leader neither counts nor has dropped",
         "src/cluster/coordinator/task_board.cc",
-        "      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);\n",
+        "      if (StepAt(plan_, task.step).products_per_worker() > 0) "
+        "spares_of_[keepers.back()].insert(task);\n",
         "      if (!keepers.empty()) --copies_[{task.step, worker}];\n",
         "tight-plan",
     ),
