@@ -6,10 +6,15 @@ import sys
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pytest
 from deltalake import write_deltalake
 from oracle import make_table
 
 DEEP = "/".join(["x" * 250] * 12)  # Few such paths take as much memory as many short ones.
+
+# For a join with one small table, which the other streams past unless the plan is overridden.
+PLANS = [[], ["--passes", 1]]
+streamed_or_kept = pytest.mark.parametrize("plan", PLANS, ids=["streamed", "kept"])
 
 # The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
 PRINT_PEAK = """

@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import USAGE, run_measured
 from oracle import brute_force, make_table, read_rows, read_table, write_inputs
+from peaks import streamed_or_kept
 
 LIMIT_MIB = 160
 
@@ -167,7 +168,8 @@ def test_pairs_that_crowd_on_one_block_are_refused_where_they_do_not_fit(nearjoi
     assert pc.min(rows.filter(pc.field("query_id") < 400)["base_id"]).as_py() >= 20_000
 
 
-def test_long_ids_that_crowd_in_one_read_are_refused_where_they_do_not_fit(nearjoin, tmp_path):
+@streamed_or_kept
+def test_long_ids_that_crowd_in_one_read_are_refused_where_they_do_not_fit(nearjoin, tmp_path, plan):
     ids = [f"{row:0{30_000 if row < 2000 else 1}}" for row in range(400_000)]
     base = make_table(np.random.default_rng(1).standard_normal((len(ids), 64), np.float32), pa.array(ids))
     join = [
@@ -176,6 +178,7 @@ def test_long_ids_that_crowd_in_one_read_are_refused_where_they_do_not_fit(nearj
         1,
         "--threads",
         2,
+        *plan,
     ]
 
     error = nearjoin.run(*join, "--memory", f"{LIMIT_MIB}M", code=USAGE).stderr

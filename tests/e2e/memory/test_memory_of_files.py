@@ -14,7 +14,7 @@ from deltalake import DeltaTable
 from harness import USAGE, run_measured
 from minio import Minio
 from oracle import brute_force, make_table, read_rows, read_table
-from peaks import noise, npy_tables, run_within, texts
+from peaks import noise, npy_tables, run_within, streamed_or_kept, texts
 
 QUERIES = make_table(noise(5, 8, seed=1))
 PLAIN = {"compression": "zstd", "use_dictionary": False}
@@ -182,7 +182,8 @@ def test_the_upload_of_one_large_file(nearjoin, tmp_path, monkeypatch):
         assert pq.read_metadata(url.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 10_000_000
 
 
-def test_many_adjacent_invalid_rows_are_skipped_and_listed(nearjoin, tmp_path):
+@streamed_or_kept
+def test_many_adjacent_invalid_rows_are_skipped_and_listed(nearjoin, tmp_path, plan):
     rows, valid = 4_000_000, 3_000_000
     offsets = pa.array(np.minimum(np.arange(rows + 1), valid).astype(np.int32) * 3)
     vectors = pa.ListArray.from_arrays(offsets, noise(valid, 3).ravel())
@@ -190,7 +191,7 @@ def test_many_adjacent_invalid_rows_are_skipped_and_listed(nearjoin, tmp_path):
     pq.write_table(pa.table({"id": np.arange(rows), "vector": vectors}), tmp_path / name, **PLAIN)
     join = join_of(tmp_path, name, make_table(noise(5, 3, seed=1)))
 
-    report = json.loads(run_within(nearjoin, 300, *join, "--invalid", "skip", "--json").stdout)
+    report = json.loads(run_within(nearjoin, 300, *join, *plan, "--invalid", "skip", "--json").stdout)
 
     assert report["skipped_rows"] == rows - valid
     files = sorted(Path(report["skipped_list"]).iterdir())

@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE
 from oracle import brute_force, make_table, read_rows, read_table
-from peaks import noise, run_within, texts
+from peaks import PLANS, noise, run_within, streamed_or_kept, texts
 
 
 def by_topic(rows, long_bytes, seed, long_topics=1):
@@ -23,15 +23,17 @@ def write_join(folder, queries, base, row_group_size=5000, compression="zstd"):
     return ["join", *tables, "--out", folder / "out", "--threads", 2]
 
 
-def test_millions_of_queries_with_one_id_are_refused(nearjoin, tmp_path):
+@streamed_or_kept
+def test_millions_of_queries_with_one_id_are_refused(nearjoin, tmp_path, plan):
     rows = 12_000_000
     queries = make_table(noise(rows, 2), np.arange(rows) % 2)
     join = write_join(tmp_path, queries, make_table(noise(100, 2)), 1 << 20, "none")
-    assert "is repeated" in run_within(nearjoin, 200, *join, "-k", 1, code=INPUT).stderr
+    assert "is repeated" in run_within(nearjoin, 200, *join, *plan, "-k", 1, code=INPUT).stderr
 
 
 @pytest.mark.parametrize(
-    ("side", "method"), [("base", []), ("query", ["--approx", "--lists", 60, "--nprobe", 3])]
+    ("side", "method"),
+    [("base", []), *(("query", ["--approx", "--lists", 60, "--nprobe", 3, *plan]) for plan in PLANS)],
 )
 def test_similar_rows_have_long_text(nearjoin, tmp_path, side, method):
     long, short = by_topic(200_000, 80_000, seed=1), by_topic(2000, 10, seed=2)
@@ -116,10 +118,13 @@ def test_popular_rows_with_long_ids_where_the_tables_just_fit(nearjoin, tmp_path
     assert read_rows(tmp_path / "out") == brute_force(queries, base, 20, "l2", base_columns=["text"])
 
 
-def test_a_clusters_only_worker_needs_no_room_for_the_leaders_records(nearjoin, start_cluster, tmp_path):
+@streamed_or_kept
+def test_a_clusters_only_worker_needs_no_room_for_the_leaders_records(
+    nearjoin, start_cluster, tmp_path, plan
+):
     join = write_join(tmp_path, make_table(noise(4_000_000, 8)), make_table(noise(300, 8)), 50_000, "none")
     cluster = start_cluster(1, "--threads", 2, "--memory", "130M")
 
-    nearjoin.run(*join[:-2], "-k", 100, "--cluster", cluster.file, "--job-id", "many", "--detach")
+    nearjoin.run(*join[:-2], *plan, "-k", 100, "--cluster", cluster.file, "--job-id", "many", "--detach")
 
     assert nearjoin.json("status", "many", "--cluster", cluster.file)["state"] in ("queued", "running")
