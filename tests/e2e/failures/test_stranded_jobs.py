@@ -14,7 +14,7 @@ import pytest
 from harness import E2E, INPUT, UNAVAILABLE, USAGE, wait_until
 from minio import Minio
 from oracle import make_table, read_rows
-from peaks import noise, npy_tables
+from peaks import noise, npy_tables, streamed_or_kept
 from samples import HERE, WRITTEN
 from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scoring
 
@@ -164,10 +164,11 @@ def test_a_job_that_lacks_workers_lets_others_pass_and_keeps_its_place_for_its_o
     assert (ending_of(cluster)["state"], len(read_rows(tmp_path / "out"))) == expected
 
 
+@streamed_or_kept
 def test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost(
-    start_cluster, endless_tables, tmp_path
+    start_cluster, endless_tables, tmp_path, plan
 ):
-    # Delta cannot keep the nanosecond, and the base needs the memory of three workers.
+    # Delta cannot keep the nanosecond, and a kept base needs the memory of three workers.
     times = pa.array((np.arange(2000) == 300).astype(np.int64), pa.timestamp("ns", "UTC"))
     pq.write_table(make_table(noise(2000, 64, seed=1), at=times), tmp_path / "queries.parquet")
     np.save(tmp_path / "base.npy", noise(1_000_000, 64))
@@ -176,7 +177,7 @@ def test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost(
     job = ["join", *tables, "--query-columns", "at", "--out", tmp_path / "out", "--min-workers", 4]
     with queue_held(cluster, endless_tables, tmp_path):
         # While other blocks wait, none is given to two workers, which would both meet the error.
-        submit(cluster, *job, "--block-rows", 10, *NIGHT)
+        submit(cluster, *job, *plan, "--block-rows", 10, *NIGHT)
         lose(cluster, cluster.workers[:1])
     ending = ending_of(cluster)
     assert ending["state"] == "failed"

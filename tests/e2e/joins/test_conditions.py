@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE, WRONG_RESULT, run_measured
 from oracle import brute_force, make_table, read_rows, write_inputs
+from peaks import streamed_or_kept
 from vectors import clustered
 
 K = 5
@@ -154,7 +155,8 @@ def test_an_index_must_carry_the_columns(nearjoin, tmp_path):
     assert read_rows(tmp_path / "out") == brute_force(*tables, K, **RULES["where"][1], distinct_on=["shop"])
 
 
-def test_memory_is_kept_to(nearjoin, tmp_path):
+@streamed_or_kept
+def test_memory_is_kept_to(nearjoin, tmp_path, plan):
     """The vectors are short, so keys and ranks take most of it."""
     rng = np.random.default_rng(0)
     numbers = rng.permutation(1_000_000)
@@ -163,7 +165,7 @@ def test_memory_is_kept_to(nearjoin, tmp_path):
     join = write_inputs(tmp_path, base.slice(0, 3000), base, row_group_size=20_000)
     join += ["--where", "base.name != query.name AND base.number * 0.5 < query.number + 99"]
     report, peak_mib = run_measured(
-        nearjoin, *join, "--distinct-on", "name", "--memory", "256M", "--threads", 2
+        nearjoin, *join, *plan, "--distinct-on", "name", "--memory", "256M", "--threads", 2
     )
     assert report["result_rows"] == 3000 * 20
     assert peak_mib <= 256
