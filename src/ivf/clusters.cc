@@ -12,6 +12,8 @@ namespace {
 
 // A busy list is probed this many times as often as the mean one.
 constexpr double kBusyHeat = 3;
+// The queries that check a rule are a matter of chance too. See journal/rule-from-a-quarter.md.
+constexpr double kCautionBeforeCheck = 1.25;
 
 using ListTest = std::function<bool(uint32_t list)>;
 
@@ -39,20 +41,27 @@ Ragged<uint32_t> ClustersAmong(const ListTest& passes, uint32_t lists, const Rag
   return clusters;
 }
 
+// How far each neighbour lies beyond its query's limit.
+Ragged<double> LacksOf(Ragged<double> priorities, const Ragged<uint32_t>& probes,
+                       std::span<const double> limits) {
+  for (size_t query = 0; query < priorities.size(); ++query) {
+    for (double& priority : priorities.Mutable(query)) priority -= limits[probes[query].front()];
+  }
+  return priorities;
+}
+
 // Each cluster that falls short gets higher limits, in all the lists that pass the test and that its queries
 // touch. Returns the highest limit that it set.
 double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, const Ragged<uint32_t>& homes,
-                  const Ragged<uint32_t>& probes, double recall, std::vector<double>& limits) {
-  Ragged<double> lacks = priorities;
-  for (size_t query = 0; query < lacks.size(); ++query) {
-    for (double& lack : lacks.Mutable(query)) lack -= limits[probes[query].front()];
-  }
+                  const Ragged<uint32_t>& probes, double recall, double caution,
+                  std::vector<double>& limits) {
+  const Ragged<double> lacks = LacksOf(priorities, probes, limits);
   const std::vector<double> before = limits;
   const Ragged<uint32_t> clusters = ClustersAmong(passes, limits.size(), homes, probes);
   double highest = 0;
   for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
     if (clusters[cluster].size() < kFewestInGroup) continue;
-    const double lack = LimitFor(lacks, clusters[cluster], recall);
+    const double lack = LimitFor(lacks, clusters[cluster], recall, {caution});
     if (lack <= 0) continue;
     for (const uint32_t query : clusters[cluster]) {
       for (const std::span<const uint32_t> touched : {homes[query], probes[query]}) {
@@ -72,9 +81,9 @@ double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, cons
 // Clusters are sought among tight lists and among busy ones too, since ordinary lists may link them all.
 void RaiseLimitsForClusters(const Lists& lists, const Ragged<double>& priorities,
                             const Ragged<uint32_t>& homes, const Ragged<uint32_t>& probes, double recall,
-                            std::vector<double>& limits) {
+                            double caution, std::vector<double>& limits) {
   const auto raise_among = [&](const ListTest& passes) {
-    return RaiseAmong(passes, priorities, homes, probes, recall, limits);
+    return RaiseAmong(passes, priorities, homes, probes, recall, caution, limits);
   };
   const std::vector<bool> tight = TightLists(lists);
   const double highest = raise_among([&](uint32_t list) { return tight[list]; });
@@ -89,6 +98,13 @@ void RaiseLimitsForClusters(const Lists& lists, const Ragged<double>& priorities
   const double busy_heat = kBusyHeat * probes.values.size() / heats.size();
   raise_among([&](uint32_t list) { return heats[list] > busy_heat; });
   raise_among([](uint32_t /*list*/) { return true; });
+}
+
+void RaiseLimitsForCheck(const Ragged<double>& priorities, const Ragged<uint32_t>& probes, double recall,
+                         std::vector<double>& limits) {
+  const double lack = LimitFor(LacksOf(priorities, probes, limits), CountUpTo(priorities.size()), recall,
+                               {.caution = kCautionBeforeCheck, .tolerates = false});
+  for (double& limit : limits) limit += std::max(lack, 0.0);
 }
 
 }  // namespace nearjoin::ivf

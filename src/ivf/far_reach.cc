@@ -38,7 +38,8 @@ std::vector<uint32_t> ByDoubt(const SecondRound& sample) {
 void Serve(const SecondRound& sample, std::span<const uint32_t> group, double recall, ProbeRule& rule,
            double most_margin = 1) {
   rule.set_doubt(std::max(rule.doubt(), sample.next_reaches[group.back()]));
-  rule.set_far_reach(std::max(rule.far_reach(), LimitFor(sample.needed, group, recall, most_margin)));
+  rule.set_far_reach(
+      std::max(rule.far_reach(), LimitFor(sample.needed, group, recall, {sample.caution, most_margin})));
 }
 
 }  // namespace

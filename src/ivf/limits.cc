@@ -60,7 +60,7 @@ bool FallsShort(double measured, double error, double recall) {
 }
 
 double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall,
-                double most_margin) {
+                Leeway leeway) {
   std::vector<std::pair<double, uint32_t>> neighbours;
   for (const uint32_t query : queries) {
     for (const double priority : priorities[query]) neighbours.emplace_back(priority, query);
@@ -79,9 +79,9 @@ double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> quer
     recalls[query] += gain;
     if (mean < recall) continue;
     // Measured just at the recall, since further on a lucky sample also shows too little variance.
-    if (!error) error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
-    if (mean >= recall + std::min(most_margin, std::max(*error, kStandardErrors * *error - kTolerance)))
-      return priority;
+    if (!error) error = leeway.caution * std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
+    const double margin = std::max(*error, kStandardErrors * *error - (leeway.tolerates ? kTolerance : 0));
+    if (mean >= recall + std::min(leeway.most, margin)) return priority;
   }
   return std::isinf(neighbours.back().first) ? 0 : neighbours.back().first;
 }

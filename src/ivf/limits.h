@@ -22,10 +22,17 @@ bool FallsShort(double measured, double error, double recall);
 // A group of queries is brought to the recall on its own once the sample has this many of them.
 inline constexpr size_t kFewestInGroup = 16;
 
+// What a sample must show beyond a recall, to allow for chance.
+struct Leeway {
+  double caution = 1;  // The share of the usual standard errors.
+  double most = 1;
+  bool tolerates = true;  // Whether the true recall may be a little short.
+};
+
 // The lowest limit at which the given queries show, with a margin, that others like them reach the recall.
 // `priorities` has, for each query, those of its true neighbours' lists.
 double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall,
-                double most_margin = 1);
+                Leeway leeway = {});
 // The lowest limit at which the worst tenth of all the queries has this recall, or else the highest priority.
 double LimitForWorstTenth(const Ragged<double>& priorities, double recall);
 // The mean of that tenth.

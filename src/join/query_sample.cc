@@ -25,7 +25,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr uint64_t kQueriesPerHeldOut = 4;
 // Each meets every row, while the whole job waits.
 constexpr uint64_t kEnoughHeldOut = 1024;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
@@ -97,9 +96,9 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
 
 // The held-out answers or the others, as the calibration takes them. They outlive it.
 ivf::Truth TruthOf(bool held_out, const Plan& plan, const Batch& answers) {
-  ivf::Truth truth{
-      .queries = Rows{answers}.vectors(),
-      .sought_share = KOfMethod(plan.spec()) / static_cast<double>(ExpectedMatches(plan.base()))};
+  ivf::Truth truth{.queries = Rows{answers}.vectors(),
+                   .sought_share = KOfMethod(plan.spec()) / static_cast<double>(ExpectedMatches(plan.base())),
+                   .stand_for = UsesQuarter(plan) && !held_out ? plan.spec().k() : 0};
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
     if (IsHeldOut(plan, KeysOf(*answers)[query]) != held_out) continue;
     const auto lists = OfQuery<uint32_t>(*answers, kNeighbourLists, query);
@@ -151,10 +150,18 @@ ivf::Quality QualityOf(const Plan& plan, const Findings& findings, ivf::Truth tr
   return ivf::Evaluate(findings.lists(), MetricOf(plan.spec()), truth, rule, pool);
 }
 
-Probing Judged(const JobSpec& spec, const Lists& lists, ProbeRule rule, const ivf::Quality& quality) {
+// A sample of the whole base vouches for its rule, unless that is refuted. A quarter's must be confirmed.
+bool Reaches(const Plan& plan, const ivf::Quality& quality) {
+  const double recall = plan.spec().recall();
+  return UsesQuarter(plan) ? quality.mean_recall >= recall
+                           : !ivf::FallsShort(quality.mean_recall, quality.standard_error, recall);
+}
+
+Probing Judged(const Plan& plan, const Lists& lists, ProbeRule rule, const ivf::Quality& quality) {
+  const JobSpec& spec = plan.spec();
   if (spec.nprobe() == 0 && !PaysInMethod("probing", quality.share <= kLargestShare))
     return NoRule(std::format("the recall would need {:.0f}% of the base", 100 * quality.share));
-  if (spec.nprobe() == 0 && ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))
+  if (spec.nprobe() == 0 && !Reaches(plan, quality))
     return NoRule(std::format("held-out queries got a recall of only {:.3f}", quality.mean_recall));
   // With no match to measure it on, the recall is unknown, unless every list is probed.
   const double unmeasured = spec.nprobe() >= lists.tree().leaves() ? 1 : NAN;
@@ -172,10 +179,17 @@ Probing Judged(const JobSpec& spec, const Lists& lists, ProbeRule rule, const iv
 
 }  // namespace
 
+uint64_t FewestSampledOnQuarter(const Plan& plan) {
+  // It takes a few tens of misses to tell a high recall.
+  const uint64_t wanted = 16 * ivf::FewestToVouch(plan.spec().recall());
+  return std::min(ExpectedMatches(plan.queries()), std::clamp<uint64_t>(wanted, 2048, 8192));
+}
+
 uint64_t UsualSampleSize(const Plan& plan) {
   const uint64_t queries = ExpectedMatches(plan.queries());
   if (!PaysInMethod("full sample", true)) return std::min<uint64_t>(queries, ivf::kFewestInGroup);
   uint64_t wanted = ivf::SampledQueries(queries, KOfMethod(plan.spec()));
+  if (UsesQuarter(plan)) wanted = std::max(wanted, FewestSampledOnQuarter(plan));
   if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
   // A quarter is held out, and the sample's size is a matter of chance.
   const uint64_t to_vouch = ivf::FewestToVouch(plan.spec().recall()) * 3 / 2;
@@ -224,7 +238,8 @@ uint64_t QueriesPerHeldOut(uint64_t sampled) {
 }
 
 bool IsHeldOut(const Plan& plan, uint64_t key) {
-  return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(UsualSampleSize(plan)) == 0;
+  const uint64_t period = UsesQuarter(plan) ? kQueriesPerHeldOut : QueriesPerHeldOut(UsualSampleSize(plan));
+  return plan.spec().nprobe() > 0 || key % period == 0;
 }
 
 std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys) {
@@ -296,7 +311,7 @@ Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answe
                               seen.CountMatched()));
   const ivf::Truth measuring = UsesQuarter(plan) ? seen : TruthOf(/*held_out=*/true, plan, answers);
   const ivf::Quality quality = QualityOf(plan, findings, measuring, *rule, pool);
-  Probing probing = Judged(plan.spec(), findings.lists(), *rule, quality);
+  Probing probing = Judged(plan, findings.lists(), *rule, quality);
   if (!probing.has_rule() || !MayRunShort(plan)) return probing;
   for (const auto& [number, from_lists] : quality.shortfalls) {
     probing.add_doubted_keys(KeysOf(*answers)[measuring.rows[number]]);
@@ -309,9 +324,7 @@ Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answe
 Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
   const ivf::Truth truth = TruthOf(/*held_out=*/true, plan, answers);
   const ProbeRule& rule = findings.probing->rule();
-  ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
-  // No margin vouches for a quarter that flatters, so a low recall is less readily put down to chance.
-  quality.standard_error /= 3;
+  const ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
   const std::optional<ProbeRule> own = RuleFor(plan, findings, truth, pool);
   const double share = own ? QualityOf(plan, findings, truth, *own, pool).share : quality.share;
   const double wasted_pairs = (quality.share - share) * static_cast<double>(ExpectedMatches(plan.queries()));
@@ -319,7 +332,7 @@ Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answe
                     quality.share <= kWastefulFactor * share || wasted_pairs <= kPairsToBeginAgain))
     return NoRule(
         std::format("queries would meet {:.1f} times the rows that they need", quality.share / share));
-  return Judged(plan.spec(), findings.lists(), rule, quality);
+  return Judged(plan, findings.lists(), rule, quality);
 }
 
 void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, Receipt& receipt) {

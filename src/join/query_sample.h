@@ -13,6 +13,8 @@ namespace nearjoin {
 Batch SampleOf(const Plan& plan, const Rows& queries);
 // Whether the sampled query with this key measures the recall, and has no say in how far to probe.
 bool IsHeldOut(const Plan& plan, uint64_t key);
+// A large sample holds out a smaller share than this, but not under a quarter.
+inline constexpr uint64_t kQueriesPerHeldOut = 4;
 uint64_t QueriesPerHeldOut(uint64_t sampled);
 // The numbers of the keys that are, or else of the others.
 std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys);
@@ -26,6 +28,8 @@ void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
 uint64_t LastSampleKey(const Plan& plan);
+// Under a quarter, the held-out queries alone vouch for the recall, and only the commit waits for them.
+uint64_t FewestSampledOnQuarter(const Plan& plan);
 uint64_t UsualSampleSize(const Plan& plan);
 // An amendment may have made it larger.
 uint64_t ExpectedSampleSize(const Plan& plan);
@@ -42,8 +46,8 @@ Batch AnswersOf(const Plan& plan, const Block& block);
 // quarter the same ones. There is no rule where probing would save nothing or the answers cannot vouch for
 // the recall.
 Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
-// Measures the rule from a quarter on the held-out queries. The result has none if it falls short, or if one
-// from all rows would be quicker by more than it takes to begin again.
+// Measures the rule from a quarter on the held-out queries. The result has none unless they reach the recall,
+// nor if one from all rows would be quicker by more than it takes to begin again.
 Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
 
 // The answers cannot tell which queries will run short, and so meet every row. A finished block reports those

@@ -170,10 +170,10 @@ bool ProbingPaysInSmallBatch(const Plan& plan) {
 // Under a threshold or a filter on pairs, the matches in a quarter do not stand for all.
 bool QuarterServes(const Plan& plan, const Glancer& glance, Pool& store_pool) {
   const JobSpec& spec = plan.spec();
+  const uint64_t sampled = std::max(UsualSampleSize(plan), FewestSampledOnQuarter(plan));
   if (spec.calibrate_on() == JobSpec::ALL || spec.nprobe() > 0 || HasThreshold(spec) ||
       !AllowsAllPairs(spec) || plan.approx().has_index() || spec.k() > kLargestKForQuarter ||
-      MostSampledQueries(plan, UsualSampleSize(plan)) * SampledRowBytes(plan.queries()) >
-          kMostSharedSampleBytes)
+      MostSampledQueries(plan, sampled) * SampledRowBytes(plan.queries()) > kMostSharedSampleBytes)
     return false;
   const bool is_large = ExpectedMatches(plan.base()) * SampledRowBytes(plan.base()) >= kFewestBytesForQuarter;
   return spec.calibrate_on() == JobSpec::QUARTER ||

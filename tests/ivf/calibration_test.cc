@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -34,6 +35,35 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
       EXPECT_LE(quality.share, 0.2);
       EXPECT_GE(Evaluate(lists, metric, unseen_hot, rule, pool).mean_recall, recall - 0.005);
     }
+  }
+}
+
+// Each query keeps so few of its matches, in turn, as a quarter of the base would give it.
+Truth Thinned(const Truth& truth) {
+  Truth thin = truth;
+  thin.lists = {};
+  thin.stand_for = Joiner::kNeighbours;
+  for (size_t query = 0; query < truth.lists.size(); ++query)
+    thin.lists.Append(std::array{truth.lists[query][query % 5], truth.lists[query][5 + query % 5]});
+  return thin;
+}
+
+TEST(Calibration, FewMatchesThatStandForAllCostFewProbesAndPassTheCheck) {
+  Pool pool(2);
+  for (const size_t clusters : {1, 40}) {
+    SCOPED_TRACE(testing::Message() << clusters << " clusters");
+    const Vectors base = Blobs(24000, clusters, 0.2, 0, 1), sample = Blobs(1536, clusters, 0.2, 0, 2),
+                  others = Blobs(2000, clusters, 0.2, 0, 3);
+    const Lists lists = TrainOnAll(base.matrix(), 800, 64, Metric::kL2, pool);
+    const Joiner joiner(base, lists, Metric::kL2);
+    const Truth seen = joiner.Answer(sample), unseen = joiner.Answer(others);
+    const auto quality_from = [&](const Truth& truth) {
+      return Evaluate(lists, Metric::kL2, unseen, Calibrate(lists, Metric::kL2, truth, 0.9, {}, pool), pool);
+    };
+    const Quality whole = quality_from(seen), thin = quality_from(Thinned(seen));
+    EXPECT_LE(thin.share, 1.15 * whole.share);
+    // The check has a quarter as many queries, and so twice the error.
+    EXPECT_GE(thin.mean_recall - 3 * 2 * thin.standard_error, 0.9);
   }
 }
 

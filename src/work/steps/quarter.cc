@@ -34,7 +34,7 @@ void AddQuarter(Plan& plan) {
   if (!plan.layout().answers_at_readers()) return;
   if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
   const uint64_t sampled = ExpectedSampleSize(plan);
-  const uint64_t held_out = sampled / QueriesPerHeldOut(sampled);
+  const uint64_t held_out = sampled / kQueriesPerHeldOut;
   AddFinding(plan, Step::SHARE_SAMPLE, FindStep(plan, Step::READ_QUERIES));
   AddAnswering(plan, Step::ANSWER_QUARTER, ChunksOfQuarter(plan), sampled - held_out, std::nullopt);
   AddFinding(plan, Step::CALIBRATE, NewestStep(plan));
