@@ -75,3 +75,6 @@ with a slower search. In one process, all of the elevator's reads came from the 
    Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 441 s of scoring, which is likely too much.
 3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe.
 4. A lone worker could search its readers' products in place, and write the base once.
+
+An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that. The planner now takes an elevator only if it leaves as much room as the other layout,
+so **most joins with string ids, `--distinct-on` or `--exclude` keep the old path**. A revision with smaller blocks, when one passes its bound, would cure the kind, and `-k all` in passes too.

@@ -259,4 +259,15 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   return bounds;
 }
 
+bool TakesAsUnevenBlocks(const MemoryBudget& budget, const Layout& layout, const Layout& other) {
+  const JobShape& shape = budget.shape;
+  const Bounds own = BoundsOf(budget, layout);
+  const Bounds others = BoundsOf(budget, other);
+  const double larger = std::max(1.0, static_cast<double>(layout.block_rows()) / other.block_rows());
+  const bool has_long_labels = shape.base_id_bytes > kIntegerIdBytes || shape.has_groups;
+  return (!has_long_labels || own.span_id_bytes() >= larger * others.span_id_bytes()) &&
+         (shape.excluded_pairs == 0 ||
+          own.block_exclusion_bytes() >= larger * others.block_exclusion_bytes());
+}
+
 }  // namespace nearjoin

@@ -123,7 +123,10 @@ class Model {
     const bool pays =
         has_one_pass ? StopSeconds(swept.layout, WorkersOf(swept.layout)) < FetchSeconds(best.other->layout)
                      : !best.other || Regret(swept) < Regret(*best.other);
-    return !best.other || PaysInPlan("elevator", pays) ? swept : best.other;
+    if (!best.other) return swept;
+    return PaysInPlan("elevator", pays && TakesAsUnevenBlocks(memory_, swept.layout, best.other->layout))
+               ? swept
+               : best.other;
   }
 
  private:
