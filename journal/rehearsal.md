@@ -60,3 +60,28 @@ In the last run, 15 workers were cut off at 251 s, with 94% of the progress made
 
 1. With the quarter's bias and the hot stripes mended, how do `5f79d8c` and the new program compare in turn, on the same machines?
 2. Does the result pass `verify`, and does a run with a loss give its digest? No smaller job takes the rule from a quarter by default.
+
+These ran once each, in turn, on a third set of machines.
+
+| Seconds | `5f79d8c` | `1cd51529` |
+|---|---|---|
+| The deals | 60 | 36 |
+| The rule | 231 | 173 |
+| The last read | 205 | 220 |
+| Scoring begins | 231 | 222 |
+| Scoring ends | 353 | 297 |
+| **Committed** | **364** | **307** |
+| From the last read to the scoring, and to the commit | 26, 159 | 3, 88 |
+| A worker's computing, disk and idle time while scoring | 77, 10, 29 | 49, 7, 15 |
+| Trillion pairs | 4.2 | 4.6 |
+| Held-out recall, and its worst tenth | 0.962, 0.844 | 0.970, 0.866 |
+
+The aims were 15 and 110 s, and both are met. None of the gain comes from a lower recall. The store stalled for 34 s in the new run, which cost it about 20.
+
+## What is left, in order
+
+1. **One stalled read in the quarter holds up the rule.** It came at 173 s, and not at 100. That still left time to ship the queries, but might not in the full job. The quarter's last reads should get second workers early.
+2. The held-out queries then fell behind, and were answered during the scoring.
+3. The recall is 0.02 above what was asked, since each hot cluster must reach it alone. Pairs grow steeply there: 0.013 more once cost 1.57 times as many.
+4. The plan prices the scoring at about three times its cost, so the time left is too long until it begins, and so is `explain`.
+5. The commit's 10 s, and a worker's 15 idle seconds.
