@@ -76,12 +76,33 @@ These ran once each, in turn, on a third set of machines.
 | Trillion pairs | 4.2 | 4.6 |
 | Held-out recall, and its worst tenth | 0.962, 0.844 | 0.970, 0.866 |
 
-The aims were 15 and 110 s, and both are met. None of the gain comes from a lower recall. The store stalled for 34 s in the new run, which cost it about 20.
+The aims were 15 and 110 s, and both are met. None of the gain comes from a lower recall. The store stalled for 34 s in the new run, whose last read came 15 s later than the old one's.
+
+`verify` passed on the new result: all ranks once, true scores, and a recall of 0.970 on 1,000 queries. In a second run, 15 workers were cut off at 250 s, with about 70% of the progress made, and the leader was killed 12 s later.
+It committed after **392 s**, with the same digest, `647226c2db27daa2`. Reading the lost chunks again took 73 s.
+
+## On one machine
+
+`5f79d8c` and `a9ce0f2d` ran in turn on Zen 3 cores with only AVX2, by `bench/data_path.py`. The approximate jobs ran side by side, each on four workers of one thread and 2,400 MiB, with inputs in memory and scratch on one disk.
+Recall and its worst tenth are against an exact join of 4,000 queries.
+
+| Join | Core-seconds, old | New | Gain of medians | Wall seconds, old; new | Recall, worst tenth: old; new |
+|---|---|---|---|---|---|
+| The slice, 268 lists | 318, 264, 247 | 221, 255, 225 | 1.17x | 97, 78, 92; **121, 122, 123** | 0.967, 0.861; 0.968, 0.869 |
+| The slice | 332, 273, 263 | 235, 265, 229 | 1.16x | 101, 87, 106; **129, 132, 125** | 0.968, 0.871; 0.961, 0.860 |
+| Text-like, 1M x 12M x 256 | 681, 646, 694 | 597, 676, 578 | 1.14x | 192, 192, 214; 171, 191, 160 | 0.958, 0.828; 0.957, 0.828 |
+| EXACT, 400k x 8M x 256 on 12 workers | 473, 465, 607 | 472, 559, 487 | 0.97x | 46, 45, 57; 42, 53, 46 | Equal digests |
+
+Every aim for the CPU is missed, and old and new ranges overlap in each row. EXACT's gain with VNNI does not show with AVX2.
+**The slice took 1.3 times as long**, all of it in loading. Its readers now write past the page cache, which here had held everything. So the three new jobs wrote 74 GB and read 30 from the one disk, where the old ones wrote 51 and read none.
+That is the likely cause, and not a proven one. With a disk to itself, on Zen 5 cores beside a compiler, the slice went from 59 s and 281 core-seconds to 42 and 166 at `592ea9e6`, in one run each.
 
 ## What is left, in order
 
-1. **One stalled read in the quarter holds up the rule.** It came at 173 s, and not at 100. That still left time to ship the queries, but might not in the full job. The quarter's last reads should get second workers early.
+1. **One slow reader in the quarter holds up the rule.** In both runs one worker, nearly idle, answered last, and the rule came at about 170 s, not 100. That might leave the full job no time to ship its queries.
+   Only a step's `early_tasks` get second workers before its end, and the quarter's chunks are not among them.
 2. The held-out queries then fell behind, and were answered during the scoring.
 3. The recall is 0.02 above what was asked, since each hot cluster must reach it alone. Pairs grow steeply there: 0.013 more once cost 1.57 times as many.
 4. The plan prices the scoring at about three times its cost, so the time left is too long until it begins, and so is `explain`.
 5. The commit's 10 s, and a worker's 15 idle seconds.
+6. Whether readers should bypass the page cache where it has room and the disk is slow.
