@@ -14,10 +14,10 @@ from pathlib import Path
 
 from bench.fleet.machine import Processes, process_fields, ticks
 
-COUNTERS = ("busy_s", "idle_s", "stolen_s", "server_user_s", "server_system_s")
+COUNTERS = ("busy_s", "idle_s", "disk_wait_s", "stolen_s", "server_user_s", "server_system_s")
 
 
-def meter(home: Path, gap: float = 5) -> None:
+def meter(home: Path, gap: float = 2) -> None:
     """Adds a line to cpu.csv after each gap, for good. `setup` starts it."""
     hertz = os.sysconf("SC_CLK_TCK")
     for _ in ticks(math.inf, gap):
@@ -32,7 +32,7 @@ def meter(home: Path, gap: float = 5) -> None:
                     int(fields[at]) for at in (Processes.USER_TICKS, Processes.SYSTEM_TICKS, Processes.PAGES)
                 ]
                 role = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1]
-        counters = [user + nice + system + hard + soft, idle + disk, stolen, *own[:2]]
+        counters = [user + nice + system + hard + soft, idle, disk, stolen, *own[:2]]
         megabytes = own[2] * os.sysconf("SC_PAGE_SIZE") // 10**6
         with (home / "cpu.csv").open("a") as file:
             print(

@@ -204,6 +204,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   if (finished.receipt().has_amendment()) return void(amendment_ = finished.receipt().amendment());
   const TaskId task = TaskId::Of(finished.receipt().task());
   if (!board_.receipts().contains(task)) {
+    spdlog::debug("{} finished task {} of step {}", worker, task.index, task.step);
     meter_.CountFinished(finished);
     suspects_.Acquit();
     if (KindAt(plan_, task.step).is_block) churn_.NoteFinishedBlock();

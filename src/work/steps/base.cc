@@ -1,6 +1,7 @@
 // Reads the base of a join, and sorts it into lists.
 #include "exchange/tallies.h"
 #include "partition/base_deal.h"
+#include "partition/quarter.h"
 #include "work/steps/counting.h"
 
 namespace nearjoin {
@@ -33,6 +34,11 @@ Yield ReadBase(const TaskRun& task) {
           }};
 }
 
+uint32_t AwaitedChunks(const Plan& plan) {
+  if (plan.layout().deals_early() && !plan.layout().deals_by_sample()) return EarlyChunks(plan);
+  return plan.layout().answers_at_readers() ? ChunksOfQuarter(plan) : 0;
+}
+
 }  // namespace
 
 Family BaseSteps() {
@@ -42,11 +48,7 @@ Family BaseSteps() {
             .run = ReadBase,
             .is_swept = true,
             .sorts_into_lists = [](const Plan& /*plan*/) { return true; },
-            .early_tasks =
-                [](const Plan& plan) {
-                  return plan.layout().deals_early() && !plan.layout().deals_by_sample() ? EarlyChunks(plan)
-                                                                                         : 0;
-                }}}};
+            .early_tasks = AwaitedChunks}}};
 }
 
 }  // namespace nearjoin
