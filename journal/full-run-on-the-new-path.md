@@ -9,3 +9,5 @@
 3. Do the copies of hot stripes, which are made ahead, even the scoring out?
 4. What does the late loss of a quarter and the leader cost, and is the digest the same?
 5. In each phase, when have half of the machines finished, nine tenths, and the last, and what did they do until then?
+
+**The job's own fleet of 843 machines was refused: at most 500 were to be had.** So the whole job runs on 356 workers and a store of 141, which keeps the proportion. Each worker then has 1.69 times its share, in the same memory and disk.
