@@ -9,7 +9,19 @@ from bench.harness import Harness
 from bench.peers.engine import APPROXIMATE
 from bench.peers.tuning import RECALLS
 from bench.results import Table
-from bench.suites import approx, batches, conditions, exact, grid, lists, many, options, passes, scaling
+from bench.suites import (
+    approx,
+    batches,
+    conditions,
+    dedup,
+    exact,
+    grid,
+    lists,
+    many,
+    options,
+    passes,
+    scaling,
+)
 
 
 def make_data(harness: Harness) -> Table:
@@ -63,6 +75,7 @@ def parse_arguments() -> argparse.Namespace:
         "--peers", type=int, default=2, metavar="N", help="race the N that tuning found quickest"
     )
     add("batches", batches.__doc__, lambda harness, _: batches.run(harness))
+    add("dedup", dedup.__doc__, lambda harness, _: dedup.run(harness))
     add("lists", lists.__doc__, lambda harness, _: lists.run(harness))
     suite = add("options", options.__doc__, lambda harness, args: options.run(harness, args.sizes))
     suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=["small", "medium"])

@@ -3,14 +3,15 @@
 from nearjoin._cluster import cancel, local_cluster, submit, wait
 from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
 from nearjoin._inputs import TableLike
-from nearjoin._jobs import Index, index, join
-from nearjoin._options import IndexOptions, JoinOptions
+from nearjoin._jobs import Index, dedup, index, join
+from nearjoin._options import DedupOptions, IndexOptions, JoinOptions
 from nearjoin._ray import ray_cluster
 from nearjoin._result import Neighbours, Result
 from nearjoin._spark import spark_cluster
 
 __all__ = [
     "CancelledError",
+    "DedupOptions",
     "Error",
     "Index",
     "IndexOptions",
@@ -22,6 +23,7 @@ __all__ = [
     "UnavailableError",
     "UsageError",
     "cancel",
+    "dedup",
     "index",
     "join",
     "local_cluster",

@@ -56,7 +56,8 @@ class Scan(Protocol):
 TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Sequence[float]]
 """Paths, globs or URLs; another library's table; or a matrix with one vector in each row."""
 
-TABLES = ("queries", "base", "exclude")
+TABLES = ("queries", "base", "table", "exclude")
+OWN_PREFIXES = PREFIXES | {"table": "base_"}  # A deduplication's table takes the base's options.
 
 PAIR_COLUMNS = ("query_id", "base_id")
 QUOTED_OR_BRACKET = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|([()])""")
@@ -70,11 +71,16 @@ class HandedOver(NamedTuple):
 
 
 def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOver:
-    arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
+    arguments = dict(arguments)
+    if is_join := "queries" in arguments:
+        arguments["queries"] = align_dims(arguments["queries"], arguments["base"])
     given, (arguments, on_s3) = arguments, _locate(arguments)
     if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
         raise UsageError("exclude is one table, not a list of paths", "pass their folder, or a glob")
-    names = [*PREFIXES, *(["exclude"] if arguments.get("exclude") is not None else [])]
+    names = [
+        *(PREFIXES if is_join else ["table"]),
+        *(["exclude"] if arguments.get("exclude") is not None else []),
+    ]
     copies: dict[str, Copy] = {}
     # Running a query ends the open stream of its DuckDB connection, as if that had no more rows.
     for name in sorted(names, key=lambda name: is_query(arguments[name])):
@@ -83,7 +89,7 @@ def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOve
         elif not is_stored(arguments[name]):
             with _reading(name), turn_to_read(arguments[name]):
                 copies[name] = _copy(arguments, name, folder)
-    share_rows = _require_shared_ids(
+    share_rows = not is_join or _require_shared_ids(
         arguments, {name: copies[name] for name in PREFIXES if name in copies}, given, on_s3
     )
     urls = {name: copy.url for name, copy in copies.items()}
@@ -105,7 +111,7 @@ def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
 def _locate(arguments: Mapping[str, Any]) -> tuple[dict[str, Any], list[Any]]:
     """Names the tables that the program reads in place. Also gives the Iceberg tables with files on S3."""
     located, on_s3 = dict(arguments) | _read_filters(arguments), []
-    for name in PREFIXES.keys() & arguments.keys():
+    for name in OWN_PREFIXES.keys() & arguments.keys():
         located |= _locate_delta_table(arguments, name)
     for name in TABLES:
         if is_read_in_place(arguments.get(name)):
@@ -127,12 +133,12 @@ def _reach_s3(arguments: Mapping[str, Any], on_s3: list[Any]) -> dict[str, objec
 def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[str, object], bool]:
     from nearjoin._iceberg.reading import plan_scan
 
-    prefix = PREFIXES.get(name, f"{name}_")
+    prefix = OWN_PREFIXES.get(name, f"{name}_")
     with _reading(name):
         scan = plan_scan(arguments[name], name, arguments.get(prefix + "version"))
     located = {"version": None, "scan": scan.choice, "listing": scan.listing}
     if scan.condition is not None:
-        if name in PREFIXES and (scan.has_only_vectors or _id_rule(arguments, name)[1]):
+        if name in OWN_PREFIXES and (scan.has_only_vectors or _id_rule(arguments, name)[1]):
             raise UsageError(
                 f"the row numbers of {name} could be those of its scan or of its whole table",
                 f"for the table's, pass the scan's filter as {prefix}where",
@@ -141,7 +147,7 @@ def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[st
         if own is not None and _closes_unopened_bracket(own):
             raise UsageError(f"{prefix}where closes a bracket that it has not opened")
         located["where"] = scan.condition if own is None else f"({scan.condition}) AND ({own})"
-    for option, column in scan.unselected.items() if name in PREFIXES else ():
+    for option, column in scan.unselected.items() if name in OWN_PREFIXES else ():
         if not (arguments.get(option) or arguments.get(prefix + option)):
             raise UsageError(
                 f"the scan of {name} does not select {column!r}, but filters by it",
@@ -158,7 +164,7 @@ def _closes_unopened_bracket(condition: str) -> bool:
 
 def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
     """The program reads a Delta table in place, unless it takes the caller's own settings to reach it."""
-    table, version = arguments[name], PREFIXES[name] + "version"
+    table, version = arguments[name], OWN_PREFIXES[name] + "version"
     if not is_instance(table, "deltalake", "DeltaTable"):
         return {}
     if arguments.get(version) not in (None, table.version()):
@@ -179,15 +185,17 @@ def _read_filters(arguments: Mapping[str, Any]) -> dict[str, str]:
 
 def _id_rule(arguments: Mapping[str, Any], name: str) -> tuple[str, bool]:
     """The id column, and whether row numbers take its place."""
-    own_column = arguments.get(PREFIXES[name] + "id_column")
-    row_ids = arguments.get(PREFIXES[name] + "row_ids") or (arguments.get("row_ids") and not own_column)
+    own_column = arguments.get(OWN_PREFIXES[name] + "id_column")
+    row_ids = arguments.get(OWN_PREFIXES[name] + "row_ids") or (arguments.get("row_ids") and not own_column)
     return own_column or arguments.get("id_column") or "id", bool(row_ids)
 
 
 def _column_options(arguments: Mapping[str, Any]) -> str:
     """Text that has the name of every column which the job is told to read."""
     naming = {
-        key: value for key, value in arguments.items() if key.endswith(("column", "columns", "where", "_on"))
+        key: value
+        for key, value in arguments.items()
+        if key.endswith(("column", "columns", "where", "_on", "prefer"))
     }
     return " ".join(["id vector", *(word.partition("=")[2] for word in as_arguments(naming))])
 
@@ -269,7 +277,7 @@ def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] 
     if isinstance(rows, np.ndarray):
         return rows
     first = next(rows)
-    column = arguments.get(PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
+    column = arguments.get(OWN_PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
     refuse_promoted_columns(arguments[name], first.schema, column, arguments.get("vector_type"))
     return itertools.chain([first], rows)
 
@@ -313,7 +321,9 @@ def _require_shared_ids(
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
     found = {
-        name: find_numbering(table, PREFIXES[name], arguments, partial(s3_environment, [given[name]], on_s3))
+        name: find_numbering(
+            table, OWN_PREFIXES[name], arguments, partial(s3_environment, [given[name]], on_s3)
+        )
         for name, table in tables.items()
     }
     if any(each.is_empty for each in found.values()):

@@ -3,14 +3,14 @@
 import re
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from typing import Unpack
+from typing import Any, Unpack
 
 from nearjoin._checks import checked
-from nearjoin._errors import Error
+from nearjoin._errors import Error, UsageError
 from nearjoin._iceberg import as_output
 from nearjoin._iceberg.places import IcebergTable
 from nearjoin._inputs import HasSchema, Scan, TableLike, hand_over, locate_stored
-from nearjoin._options import IndexOptions, JoinOptions, K, Location, Locations, as_k
+from nearjoin._options import DedupOptions, IndexOptions, JoinOptions, K, Location, Locations, as_k
 from nearjoin._output import Output
 from nearjoin._process import NOTE_OF_EXIT, NOTE_OF_OFFER, Report, if_interrupted, run
 from nearjoin._result import Inputs, Result
@@ -60,6 +60,40 @@ def join(
         nearjoin.Error: Or one of its subclasses, which tell bad usage, bad input and "try again" apart.
     """
     tables = {"queries": queries, "base": base, "exclude": exclude}
+    return _search(["join", *as_k(k)], tables, out, cluster, progress, dict(options))
+
+
+@checked
+def dedup(
+    table: TableLike,
+    *,
+    out: Location | IcebergTable | None = None,
+    cluster: Location | None = None,
+    progress: bool = True,
+    **options: Unpack[DedupOptions],
+) -> Result:
+    """Gives each row's `id`, whether to `keep` it, and if not its `duplicate_of` and `score`.
+
+    A row is dropped if it meets `min_score` or `max_distance` with any row before it. Rows are in the order
+    of `prefer`, such as `"quality DESC, day"`, and then of their ids. `where` is a filter on the table. The
+    other arguments are as in `join`.
+    """
+    own: dict[str, Any] = dict(options)
+    filters = [own.pop(name, None) for name in ("where", "base_where", "query_where")]
+    if len(given := [each for each in filters if each is not None]) > 1:
+        raise UsageError("where, base_where and query_where are one filter here", "pass only one of them")
+    own["base_where"] = given[0] if given else None
+    return _search(["dedup"], {"table": table}, out, cluster, progress, own)
+
+
+def _search(
+    command: list[str],
+    tables: dict[str, Any],
+    out: Location | IcebergTable | None,
+    cluster: Location | None,
+    progress: bool,
+    options: dict[str, Any],
+) -> Result:
     scratch = options.pop("scratch", None)
     iceberg = as_output(out, options)
     for_iceberg = iceberg.arguments(tables) if iceberg else {}
@@ -78,7 +112,7 @@ def join(
             arguments |= {"copies_folder": folder.url(""), "copies_digest": folder.digest()}
         try:
             with folder.guard_writer() as held:
-                report = run(["join", *as_k(k)], arguments, progress, copies, inherited=[held])
+                report = run(command, arguments, progress, copies, inherited=[held])
         except Error as error:
             if iceberg and error.job_id:
                 iceberg.tidy(for_iceberg["partition"])

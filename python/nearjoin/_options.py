@@ -61,30 +61,21 @@ class IndexOptions(_BaseOptions, total=False):
     deletion_vectors: bool | None
 
 
-class JoinOptions(_BaseOptions, total=False):
-    query_id_column: str | None
-    query_vector_column: str | None
-    query_row_ids: bool | None
-    query_version: int | None
+class _SearchOptions(_BaseOptions, total=False):
     query_columns: Columns | None
     query_where: str | None
 
     partition: str | Mapping[str, PartitionValue] | None
 
     where: str | None
-    distinct_on: Columns | None
     match_on: Columns | Mapping[str, str] | None
     differ_on: Columns | Mapping[str, str] | None
-    exclude_self: bool | None
     min_score: float | None
     max_distance: float | None
-    keep_unmatched: bool | None
 
     approx: bool | None
     recall: float | None
     nprobe: int | None
-    calibrate_on: Literal["quarter", "all"] | None
-    index: Location | None
 
     stripes: int | None
     copies: int | None
@@ -94,6 +85,24 @@ class JoinOptions(_BaseOptions, total=False):
     stream: Literal["queries", "base"] | None
     force_scratch: bool | None
     stripe_by: Literal["chunks", "lists"] | None
+
+
+class DedupOptions(_SearchOptions, total=False):
+    prefer: Columns | None
+
+
+class JoinOptions(_SearchOptions, total=False):
+    query_id_column: str | None
+    query_vector_column: str | None
+    query_row_ids: bool | None
+    query_version: int | None
+
+    distinct_on: Columns | None
+    exclude_self: bool | None
+    keep_unmatched: bool | None
+
+    calibrate_on: Literal["quarter", "all"] | None
+    index: Location | None
 
 
 SWITCHES = {name for name, kind in JoinOptions.__annotations__.items() if kind == bool | None}

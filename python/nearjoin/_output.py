@@ -29,7 +29,12 @@ SIDECARS = "_sidecars"  # The folder with the parts of V2 checkpoints.
 Notes = Mapping[str, Any]
 """What a job records with its result, by the names in docs/formats.md."""
 NOTES = ("nearjoinOptions", "nearjoinInputs")
-RESULT_COLUMNS = ("query_id", "rank", "base_id", "score")
+JOIN_COLUMNS = ("query_id", "rank", "base_id", "score")
+DEDUP_COLUMNS = ("id", "keep", "duplicate_of", "score")
+
+
+def fixed_columns(report: Report) -> tuple[str, ...]:
+    return JOIN_COLUMNS if report.get("dropped_rows") is None else DEDUP_COLUMNS
 
 
 class Output:
@@ -151,9 +156,9 @@ class Parts(Output):
     def _read_version(self) -> tuple[pa.Table, Notes]:
         paths = self._paths()
         rows = _read_parts(self._filesystem, paths) if paths else self._schema.empty_table()
-        for name in RESULT_COLUMNS:
+        for place, name in enumerate(fixed_columns(self._report)):
             if name not in rows.schema.names:  # The ids of an empty input have no type yet.
-                rows = rows.add_column(RESULT_COLUMNS.index(name), name, pa.nulls(len(rows)))
+                rows = rows.add_column(place, name, pa.nulls(len(rows)))
         return rows, self._notes
 
 

@@ -70,7 +70,9 @@ def run(
                 last_lines = _relay(map(in_python, process.stderr or ()), progress)
             except BaseException as interruption:
                 _stop(process)
-                if command[0] in ("join", "index") and (note := NOTE_OF_EXIT.get(process.returncode)):
+                if command[0] in ("join", "dedup", "index") and (
+                    note := NOTE_OF_EXIT.get(process.returncode)
+                ):
                     _tell(interruption, NOTE_OF_OFFER if "out_table" in options else note)
                 raise
         output.seek(0)

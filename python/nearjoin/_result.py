@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 
 from nearjoin._errors import UsageError
 from nearjoin._graph import as_stored, both_ways, find_groups, find_places, to_distances, to_sparse
-from nearjoin._output import NOTES, Notes, Output
+from nearjoin._output import JOIN_COLUMNS, NOTES, Notes, Output, fixed_columns
 from nearjoin._process import LOGGER, Report
 from nearjoin._row_numbers import are_same_paths
 from nearjoin._storage import keep_after_the_cluster
@@ -37,7 +37,10 @@ class Inputs(NamedTuple):
 
 
 class Result:
-    """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns."""
+    """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns.
+
+    A deduplication's begin with `id`, `keep`, `duplicate_of` and `score`.
+    """
 
     def __init__(
         self,
@@ -82,7 +85,9 @@ class Result:
 
     def to_numpy(self) -> Neighbours:
         """In order of query id. If some query has fewer neighbours than another, the matrices are masked."""
-        rows = as_stored(self.to_arrow().select(["query_id", "rank", "base_id", "score"]))
+        if fixed_columns(self.report) != JOIN_COLUMNS:
+            raise UsageError("a deduplication has no matrices of neighbours", "use to_arrow() or to_pandas()")
+        rows = as_stored(self.to_arrow().select(JOIN_COLUMNS))
         query_ids = pc.unique(rows["query_id"]).sort()
         found = rows.drop_null()
         lines = pc.index_in(found["query_id"], query_ids).to_numpy()
@@ -145,7 +150,8 @@ class Result:
         """The report counts only the rows that were joined."""
         has_filter = "where" in self._read()[1].get("nearjoinOptions", {}).get(table, {})
         is_hidden = has_filter or self.report.get("skipped_rows")
-        return self._inputs.row_counts.get(table, None if is_hidden else self.report[field])
+        counts = self._inputs.row_counts
+        return counts.get(table, counts.get("table", None if is_hidden else self.report[field]))
 
     def _read(self) -> tuple[pa.Table, Notes]:
         if isinstance(self._stored, Output):
@@ -153,7 +159,8 @@ class Result:
         return self._stored
 
     def _edges(self) -> pa.Table:
-        return self.to_arrow().select(["query_id", "base_id", "score"]).drop_null()
+        rows = self.to_arrow().select(fixed_columns(self.report)).rename_columns(JOIN_COLUMNS)
+        return rows.drop_columns("rank").drop_null()
 
     def _require_shared_ids(self) -> None:
         if self._inputs.share_rows or None not in (

@@ -6,10 +6,19 @@ from collections.abc import Mapping
 
 from nearjoin._options import SWITCHES, JoinOptions
 
-KEYWORDS = {"queries", "base", "out", "cluster", "k", "workers", *JoinOptions.__optional_keys__}
+KEYWORDS = {
+    "queries",
+    "base",
+    "table",
+    "prefer",
+    "out",
+    "cluster",
+    "k",
+    "workers",
+    *JoinOptions.__optional_keys__,
+}
 PHRASES = {
-    "see `nearjoin join --help`": "see help(nearjoin.join)",
-    "see `nearjoin index --help`": "see help(nearjoin.index)",
+    **{f"see `nearjoin {job} --help`": f"see help(nearjoin.{job})" for job in ("join", "dedup", "index")},
     "run the same command again": "make the same call again",
     "run the command again": "make the call again",
     "--invalid skip": 'invalid="skip"',

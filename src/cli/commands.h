@@ -7,7 +7,7 @@
 
 namespace nearjoin {
 
-void AddJobCommands(CLI::App& app, Console& console);        // join, index, wait, cancel
+void AddJobCommands(CLI::App& app, Console& console);        // join, dedup, index, wait, cancel
 void AddStatusCommand(CLI::App& app, Console& console);      // status
 void AddExplainCommand(CLI::App& app, Console& console);     // explain
 void AddCleanCommand(CLI::App& app, Console& console);       // clean

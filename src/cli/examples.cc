@@ -13,6 +13,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "join --queries orders --base items --out nearest.parquet -k 20",
     "join --queries items --base items --out copies.parquet --exclude-self --min-score 0.98",
     "join --queries orders --base items --out nearest --approx --recall 0.95 --index items-index",
+    "dedup --table items --out kept.parquet --min-score 0.95 --prefer \"price DESC\" --approx",
     "index --base items --out items-index",
     "wait night-0412 --cluster demo/cluster.json",
     "cancel night-0412 --cluster demo/cluster.json",

@@ -173,6 +173,11 @@ void RunJob(JobSettings& settings, Console& console) {
   settings.cluster.cluster.empty() ? RunInProcess(settings, console) : RunOnCluster(settings, console);
 }
 
+void RunDedup(JobSettings& settings, Console& console) {
+  settings.spec = AsDedup(std::move(settings.spec));
+  RunJob(settings, console);
+}
+
 void Wait(JobSettings& settings, Console& console) {
   console.cluster_options = OptionsOf(settings.cluster);
   Client client = ConnectToCluster(settings.cluster);
@@ -190,8 +195,8 @@ void Cancel(JobSettings& settings, Console& console) {
   console.Say("Job {} is cancelled.", status.job_id());
 }
 
-void AddRunningOptions(CLI::App& command, JobSettings& settings) {
-  command.get_option("--base")->required();
+void AddRunningOptions(CLI::App& command, JobSettings& settings, const char* table = "--base") {
+  command.get_option(table)->required();
   command.get_option("--out")->required();
   AddMachineOptions(command, settings.machine, "without --cluster");
   CLI::Option* cluster = AddClusterOptions(command, settings.cluster);
@@ -246,6 +251,11 @@ void AddJobCommands(CLI::App& app, Console& console) {
   AddJoinOptions(join.app, join.settings.spec);
   join.app.get_option("--queries")->required();
   AddRunningOptions(join.app, join.settings);
+
+  const auto dedup = AddCommand(app, "dedup", "Tell which rows to keep, and which are near an earlier one",
+                                console, RunDedup);
+  AddDedupOptions(dedup.app, dedup.settings.spec);
+  AddRunningOptions(dedup.app, dedup.settings, "--table");
 
   const auto index = AddCommand(app, "index", "Build or refresh an index of a base table", console, RunJob);
   AddIndexOptions(index.app, index.settings.spec);

@@ -48,7 +48,8 @@ void NameColumns(const Report& report, Console& console) {
       DescribeColumns(report.query_vector_column(), report.has_query_id_column(), report.query_id_column());
   const std::string base =
       DescribeColumns(report.base_vector_column(), report.has_base_id_column(), report.base_id_column());
-  if (queries == base && report.has_base_vector_column()) return console.Say("Both tables took {}.", base);
+  if (queries == base && report.has_base_vector_column())
+    return console.Say("{} took {}.", report.has_dropped_rows() ? "It" : "Both tables", base);
   if (report.has_query_vector_column()) console.Say("The queries took {}.", queries);
   if (report.has_base_vector_column()) console.Say("The base took {}.", base);
 }
@@ -78,13 +79,20 @@ void Summarize(const JobStatus& status, Console& console) {
   const std::string version = report.has_version() ? std::format(" (version {})", report.version()) : "";
   if (report.method() == "index") {
     console.Say("Indexed {} rows in {}.", FormatCount(report.base_rows()), FormatSeconds(report.seconds()));
+  } else if (report.has_dropped_rows()) {
+    console.Say("Kept {} rows and dropped {} in {} ({}).",
+                FormatCount(report.queries() - report.dropped_rows()), FormatCount(report.dropped_rows()),
+                FormatSeconds(report.seconds()), report.method());
   } else {
     console.Say("Joined {} queries with {} base rows in {} ({}).", FormatCount(report.queries()),
                 FormatCount(report.base_rows()), FormatSeconds(report.seconds()), report.method());
   }
   if (report.has_method_reason()) console.Say("It ran exactly, since {}.", report.method_reason());
   NameColumns(report, console);
-  if (const Recall& recall = report.recall(); recall.sample_queries() > 0) {
+  if (const Recall& recall = report.recall(); recall.sample_queries() > 0 && report.has_dropped_rows()) {
+    console.Say("Recall is {:.3f} on {} held-out rows that an exact run drops.", recall.mean(),
+                FormatCount(recall.sample_queries()));
+  } else if (recall.sample_queries() > 0) {
     console.Say("Recall is {:.3f} on {} held-out queries, and {:.3f} for their worst tenth.", recall.mean(),
                 FormatCount(recall.sample_queries()), recall.worst_tenth());
   }

@@ -83,10 +83,11 @@ class Group {
   const std::string heading_;
 };
 
-void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output_help) {
+constexpr const char* kBaseHelp = "The rows to search: files, folders and globs, or a Delta table";
+
+void AddOutputAndMetric(Group& job, JobSpec& spec, const std::string& output_help) {
   static const std::map<std::string, JobSpec::Metric> kMetrics = {
       {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}, {"hamming", JobSpec::HAMMING}};
-  job.Paths("--base", "The rows to search: files, folders and globs, or a Delta table", *spec.mutable_base());
   job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(RecordedUrl());
   job.Flag("--allow-empty", "Replace the output's rows even if an input has none",
            [&spec] { spec.set_allow_empty(true); });
@@ -204,6 +205,59 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
   group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });
 }
 
+void AddResultOptions(Group& job, JobSpec& spec) {
+  AddOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
+  job.Option<std::string>(
+      "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
+      [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });
+}
+
+void AddKeysAndThreshold(Group& matching, JobSpec& spec) {
+  matching.Columns("--match-on",
+                   "Look only among rows with equal values in these columns; QUERY=BASE names two",
+                   *spec.mutable_match_on());
+  matching.Columns("--differ-on",
+                   "Skip rows with the query's value in any of these columns; QUERY=BASE names two",
+                   *spec.mutable_differ_on());
+  matching.Real("--min-score", "Rows that score below this do not match (cosine, dot)", spec,
+                &JobSpec::set_min_score);
+  matching.Real("--max-distance", "Rows further apart than this do not match (l2, hamming)", spec,
+                &JobSpec::set_max_distance);
+}
+
+// Returns --approx.
+CLI::Option* AddApproxOptions(Group& approximate, JobSpec& spec, const char* sought) {
+  CLI::Option* approx = approximate.Flag("--approx", "Search only the lists nearest to each query", [&spec] {
+    spec.set_approx(true);
+    spec.set_recall(kDefaultRecall);
+  });
+  CLI::Option* recall =
+      approximate
+          .Real("--recall", std::format("The share of {} to find (default: {})", sought, kDefaultRecall),
+                spec, &JobSpec::set_recall)
+          ->needs(approx);
+  approximate
+      .Option<uint32_t>("--nprobe", "N", "Search this many lists, whatever the recall",
+                        [&spec](uint32_t lists) {
+                          spec.set_nprobe(lists);
+                          spec.clear_recall();
+                        })
+      ->transform(AtLeastOne())
+      ->needs(approx)
+      ->excludes(recall);
+  return approx;
+}
+
+void AddHandOverOptions(Group& for_python, JobSpec& spec) {
+  for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
+      ->transform(RecordedUrl())
+      ->needs(for_python.Text("--copies-digest", "TEXT", "", *spec.mutable_copies_digest()));
+  for_python.Option<std::string>("--out-table", "JSON", "", [&spec](const std::string& json) {
+    if (!google::protobuf::util::JsonStringToMessage(json, spec.mutable_iceberg()).ok())
+      throw CLI::ValidationError("--out-table", "it does not describe an Iceberg table");
+  });
+}
+
 }  // namespace
 
 void AddJoinOptions(CLI::App& command, JobSpec& spec) {
@@ -212,7 +266,8 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   Group job(command, "Job");
   job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
             *spec.mutable_queries());
-  AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
+  job.Paths("--base", kBaseHelp, *spec.mutable_base());
+  AddResultOptions(job, spec);
   job.Option<std::string>(
          "-k", "N|all",
          std::format("Neighbours for each query (default: {}, and fail if a threshold passes more)",
@@ -227,9 +282,6 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
           throw CLI::ValidationError(fault + ", or 'all'");
         return k;
       });
-  job.Option<std::string>(
-      "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
-      [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });
   AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
 
   Group matching(command, "Matching");
@@ -241,12 +293,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   matching.Columns("--distinct-on",
                    "Of the base rows that are equal in these columns, give a query only the best",
                    *spec.mutable_distinct_on());
-  matching.Columns("--match-on",
-                   "Look only among rows with equal values in these columns; QUERY=BASE names two",
-                   *spec.mutable_match_on());
-  matching.Columns("--differ-on",
-                   "Skip rows with the query's value in any of these columns; QUERY=BASE names two",
-                   *spec.mutable_differ_on());
+  AddKeysAndThreshold(matching, spec);
   matching
       .Text("--exclude", "TABLE", "Skip the pairs that this table has as query_id and base_id",
             *spec.mutable_exclude())
@@ -254,32 +301,11 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   AddScanOptions(command, "exclude", [&spec] { return spec.mutable_exclude_scan(); });
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });
-  matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
-                &JobSpec::set_min_score);
-  matching.Real("--max-distance", "Drop neighbours further away than this (l2, hamming)", spec,
-                &JobSpec::set_max_distance);
   matching.Flag("--keep-unmatched", "Write one null row for a query with no neighbour",
                 [&spec] { spec.set_keep_unmatched(true); });
 
   Group approximate(command, "Approximate joins");
-  CLI::Option* approx = approximate.Flag("--approx", "Search only the lists nearest to each query", [&spec] {
-    spec.set_approx(true);
-    spec.set_recall(kDefaultRecall);
-  });
-  CLI::Option* recall =
-      approximate
-          .Real("--recall", std::format("The share of true neighbours to find (default: {})", kDefaultRecall),
-                spec, &JobSpec::set_recall)
-          ->needs(approx);
-  approximate
-      .Option<uint32_t>("--nprobe", "N", "Search this many lists, whatever the recall",
-                        [&spec](uint32_t lists) {
-                          spec.set_nprobe(lists);
-                          spec.clear_recall();
-                        })
-      ->transform(AtLeastOne())
-      ->needs(approx)
-      ->excludes(recall);
+  CLI::Option* approx = AddApproxOptions(approximate, spec, "true neighbours");
   static const std::map<std::string, JobSpec::CalibrateOn> kShares{{"quarter", JobSpec::QUARTER},
                                                                    {"all", JobSpec::ALL}};
   approximate
@@ -295,19 +321,48 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
 
   Group for_python(command, "");  // The help leaves these out.
   for_python.Text("--exclude-where", "CONDITION", "", *spec.mutable_exclude_where())->transform(Condition());
-  for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
-      ->transform(RecordedUrl())
-      ->needs(for_python.Text("--copies-digest", "TEXT", "", *spec.mutable_copies_digest()));
-  for_python.Option<std::string>("--out-table", "JSON", "", [&spec](const std::string& json) {
-    if (!google::protobuf::util::JsonStringToMessage(json, spec.mutable_iceberg()).ok())
-      throw CLI::ValidationError("--out-table", "it does not describe an Iceberg table");
-  });
+  AddHandOverOptions(for_python, spec);
+}
+
+void AddDedupOptions(CLI::App& command, JobSpec& spec) {
+  Group job(command, "Job");
+  job.Paths("--table", "The rows to deduplicate: files, folders and globs, or a Delta table",
+            *spec.mutable_base());
+  AddResultOptions(job, spec);
+  job.Option<Names>("--prefer", "\"COLUMN [DESC],...\"",
+                    "Of rows that match, keep the first in this order, nulls last (default: the lowest id)",
+                    [&spec](const Names& lists) {
+                      for (const std::string& list : lists) AddPreferences(list, *spec.mutable_dedup());
+                    })
+      ->allow_extra_args(false);
+  AddInputOptions(command, {{"base", spec.mutable_base()}});
+  Group inputs(command, "Inputs");
+  CLI::Option* where =
+      inputs.Text("--where", "CONDITION", "The same as --base-where", *spec.mutable_base()->mutable_where())
+          ->transform(Condition())
+          ->excludes("--base-where");
+  inputs.Text("--query-where", "CONDITION", "Likewise", *spec.mutable_base()->mutable_where())
+      ->transform(Condition())
+      ->excludes("--base-where")
+      ->excludes(where);
+  command.get_option("--base-columns")->description("Carry these columns of `duplicate_of` into the output");
+  inputs.Columns("--query-columns", "Carry these columns of the row itself",
+                 *spec.mutable_queries()->mutable_columns());
+  Group matching(command, "Matching");
+  AddKeysAndThreshold(matching, spec);
+  Group approximate(command, "Approximating");
+  AddApproxOptions(approximate, spec, "the exact drops");
+  AddListOptions(approximate, spec);
+  AddTuningOptions(command, *spec.mutable_tuning());
+  Group for_python(command, "");
+  AddHandOverOptions(for_python, spec);
 }
 
 void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   spec.set_kind(JobSpec::INDEX);
   Group job(command, "Job");
-  AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
+  job.Paths("--base", kBaseHelp, *spec.mutable_base());
+  AddOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
   job.Number("--runs", "Store the index as this many runs of lists (default: one for each 32 to 128 MiB)",
              *spec.mutable_tuning(), &Tuning::set_stripes, 1, 1 << 16);

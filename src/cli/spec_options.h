@@ -8,8 +8,9 @@
 
 namespace nearjoin {
 
-// Neither makes the tables or the output required, since not every command needs them.
+// None makes the tables or the output required, since not every command needs them.
 void AddJoinOptions(CLI::App& command, JobSpec& spec);
+void AddDedupOptions(CLI::App& command, JobSpec& spec);  // The spec is then for AsDedup.
 void AddIndexOptions(CLI::App& command, JobSpec& spec);
 
 // For commands that read a result. The partition keeps an empty key unless one is chosen.

@@ -116,7 +116,8 @@ Outcome Cancelled(JobStatus status) {
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status) {
   Outcome outcome;
   Report& report = *status.mutable_report();
-  if (HasThreshold(plan.spec())) report.set_queries_cut_off(0);
+  if (CountsCutOffs(plan.spec())) report.set_queries_cut_off(0);
+  if (plan.spec().has_dedup()) report.set_dropped_rows(0);
   uint64_t answered = 0;
   uint64_t read = 0;
   uint64_t balance = 0;
@@ -128,6 +129,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     index_balance += receipt.index_balance();
     if (report.has_queries_cut_off())
       report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
+    if (report.has_dropped_rows()) report.set_dropped_rows(report.dropped_rows() + receipt.dropped_rows());
     if (receipt.has_recall()) *report.mutable_recall() = FinalRecall(receipt, receipts);
     NoteMethod(receipt, report);
     report.set_skipped_rows(report.skipped_rows() + receipt.skipped_rows());
@@ -149,6 +151,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   }
   report.set_queries(answered);
   if (plan.base().spec().skip_invalid()) report.set_base_rows(ValidBaseRows(plan, receipts, report));
+  if (plan.spec().has_dedup()) report.set_base_rows(answered);
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);
   status.set_progress(1);

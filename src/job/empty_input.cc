@@ -40,7 +40,7 @@ bool MayLackBaseRows(const Plan& plan, const Report& report) {
 std::optional<std::string> FindEmptyInput(Store& store, const Plan& plan, const Report& report,
                                           Pool& store_pool) {
   if (plan.has_index()) return report.result_rows() == 0 ? std::optional("base") : std::nullopt;
-  if (report.queries() == 0) return "queries";
+  if (report.queries() == 0) return plan.spec().has_dedup() ? "table" : "queries";
   // The leader may lack the inputs' mount, so it reads the base only if the workers scored nothing.
   if (!MayLackBaseRows(plan, report) || HasRow(store, plan.base(), store_pool)) return std::nullopt;
   return "base";

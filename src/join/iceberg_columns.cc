@@ -64,6 +64,7 @@ bool CanHold(const FieldPointer& stored, const FieldPointer& column) {
 }
 
 bool MayBeNull(const std::string& column, const JobSpec& spec) {
+  if (spec.has_dedup()) return column != "id" && column != "keep";
   if (column == "rank" || column == "base_id" || column == "score") return spec.keep_unmatched();
   return column != "query_id";
 }

@@ -13,7 +13,9 @@ namespace nearjoin {
 namespace {
 
 // Equal hashes only suggest equal ids, so this reads the ids themselves.
-void RequireDifferentIds(Store& store, const Snapshot& queries, std::vector<uint64_t> positions) {
+void RequireDifferentIds(Store& store, const Plan& plan, std::vector<uint64_t> positions) {
+  const Snapshot& queries = plan.queries();
+  const bool is_dedup = plan.spec().has_dedup();
   std::ranges::sort(positions);
   std::map<std::string, uint64_t> position_of_id;
   for (const uint64_t position : positions) {
@@ -24,9 +26,10 @@ void RequireDifferentIds(Store& store, const Snapshot& queries, std::vector<uint
     const auto [first, is_new] = position_of_id.try_emplace(id, position);
     if (is_new) continue;
     throw Error(ErrorKind::kInput,
-                std::format("query id '{}' is repeated: it is in {} and again in {}", id,
-                            FileAt(queries, first->second).url(), FileAt(queries, position).url()),
-                "give each query its own id, or number the rows with --query-row-ids");
+                std::format("{}id '{}' is repeated: it is in {} and again in {}", is_dedup ? "" : "query ",
+                            id, FileAt(queries, first->second).url(), FileAt(queries, position).url()),
+                is_dedup ? "give each row its own id, or number the rows with --row-ids"
+                         : "give each query its own id, or number the rows with --query-row-ids");
   }
 }
 
@@ -48,7 +51,7 @@ KeyedRows HashedIds(const Rows& queries) {
   return {WithKeys(ToBatch({queries.batch->column(Rows::kPosition)}), std::move(hashes)), std::move(order)};
 }
 
-void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::RecordBatch& hashed_ids) {
+void RequireUniqueIds(Store& store, const Plan& plan, const arrow::RecordBatch& hashed_ids) {
   const auto positions = ValuesOf<uint64_t>(hashed_ids, 0);
   const auto hashes = KeysOf(hashed_ids);
   const std::vector<uint32_t> order = OrderOf(hashes);
@@ -57,7 +60,7 @@ void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::Record
     if (end - first == 1) continue;
     std::vector<uint64_t> alike;
     for (size_t rank = first; rank < end; ++rank) alike.push_back(positions[order[rank]]);
-    RequireDifferentIds(store, queries, std::move(alike));
+    RequireDifferentIds(store, plan, std::move(alike));
   }
 }
 

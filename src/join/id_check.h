@@ -2,9 +2,9 @@
 #pragma once
 
 #include "exchange/product.h"
+#include "plan/plan.pb.h"
 #include "store/store.h"
 #include "table/rows.h"
-#include "table/snapshot.pb.h"
 
 namespace nearjoin {
 
@@ -13,6 +13,6 @@ namespace nearjoin {
 KeyedRows HashedIds(const Rows& queries);
 
 // Throws kInput if an id repeats among these, naming the id and its files.
-void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::RecordBatch& hashed_ids);
+void RequireUniqueIds(Store& store, const Plan& plan, const arrow::RecordBatch& hashed_ids);
 
 }  // namespace nearjoin

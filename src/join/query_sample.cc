@@ -69,7 +69,9 @@ std::span<const double> MatchesAmong(std::span<const double> merits, uint32_t k,
       std::min<size_t>(k, std::ranges::count_if(merits, [&](double merit) { return merit >= threshold; })));
 }
 
-uint64_t HashOfScores(std::span<const double> merits) {
+// Any match will do to drop a row, so a deduplication's recall does not ask which.
+uint64_t HashOfScores(const JobSpec& spec, std::span<const double> merits) {
+  if (spec.has_dedup()) return merits.size();
   uint64_t hash = 0;
   for (const double merit : merits) hash = Hash(std::bit_cast<uint64_t>(merit), hash);
   return hash;
@@ -283,7 +285,7 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
     const double threshold = thresholds[query];
     floors.push_back(own.size() < sought ? threshold : std::max(threshold, own.back()));
     const size_t count = MatchesAmong(own, KOfSample(spec), threshold).size();
-    hashes.push_back(HashOfScores(own.first(count)));
+    hashes.push_back(HashOfScores(spec, own.first(count)));
     const size_t kept = std::min(count, most_kept);
     for (size_t i = 0; i < kept; ++i)
       matches.values.push_back(best.offsets[query] + (2 * i + 1) * count / (2 * kept));
@@ -343,9 +345,10 @@ void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, R
   for (size_t query = 0; query < positions.size(); ++query) {
     const auto found = std::ranges::equal_range(keys, SampleKey(plan, positions[query]));
     const auto number = static_cast<int>(found.begin() - keys.begin());
-    if (!found.empty() && probing.doubted_answers(number) ==
-                              HashOfScores(MatchesAmong(MeritsOf(block.best, query), KOfSample(plan.spec()),
-                                                        thresholds[query])))
+    if (!found.empty() &&
+        probing.doubted_answers(number) ==
+            HashOfScores(plan.spec(), MatchesAmong(MeritsOf(block.best, query), KOfSample(plan.spec()),
+                                                   thresholds[query])))
       receipt.add_cleared_doubts(number);
   }
 }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <arrow/array/array_dict.h>
+#include <arrow/array/builder_primitive.h>
 #include <arrow/array/util.h>
 #include <arrow/scalar.h>
 #include <arrow/util/bit_util.h>
@@ -13,6 +14,7 @@
 #include <format>
 #include <numeric>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -80,6 +82,12 @@ arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best, con
   return columns;
 }
 
+std::shared_ptr<arrow::Array> WhichAreKept(const ResultSlice& slice) {
+  arrow::BooleanBuilder kept;
+  for (const uint32_t candidate : slice.candidates) Check(kept.Append(candidate == ResultSlice::kUnmatched));
+  return Unwrap(kept.Finish());
+}
+
 // It takes a byte for each row, however long the value is.
 std::shared_ptr<arrow::Array> Repeated(const std::string& value, const std::shared_ptr<arrow::DataType>& type,
                                        int64_t rows) {
@@ -93,9 +101,11 @@ std::shared_ptr<arrow::Array> Repeated(const std::string& value, const std::shar
 std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
   const auto queries = AttributeSchema(plan.queries());
   const auto base = AttributeSchema(plan.base());
+  const FixedColumns fixed = FixedColumns::Of(plan.spec());
   arrow::FieldVector fields{
-      arrow::field("query_id", queries->field(0)->type()), arrow::field("rank", arrow::int32()),
-      arrow::field(kBaseIdColumn, base->field(0)->type()), arrow::field("score", arrow::float64())};
+      arrow::field(fixed.query_id, queries->field(0)->type()),
+      arrow::field(fixed.verdict, plan.spec().has_dedup() ? arrow::boolean() : arrow::int32()),
+      arrow::field(fixed.base_id, base->field(0)->type()), arrow::field(fixed.score, arrow::float64())};
   const auto carry = [&](const std::string& prefix, const arrow::Schema& table, const Snapshot& input,
                          const TableSpec& spec) {
     for (int i = 1; i <= spec.columns_size(); ++i) {
@@ -117,9 +127,11 @@ std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
 
 std::shared_ptr<arrow::Schema> WithoutStandInTypes(const Plan& plan, const arrow::Schema& stored) {
   arrow::FieldVector columns = ResultColumns(plan)->fields();
+  const FixedColumns fixed = FixedColumns::Of(plan.spec());
   for (auto& column : columns) {
-    for (const auto& [prefix, input] : {std::pair{"query_", &plan.queries()}, {"base_", &plan.base()}}) {
-      if (!column->name().starts_with(prefix)) continue;
+    for (const auto& [prefix, id, input] :
+         {std::tuple{"query_", fixed.query_id, &plan.queries()}, {"base_", fixed.base_id, &plan.base()}}) {
+      if (!column->name().starts_with(prefix) && column->name() != id) continue;
       const auto is_it = [&](const std::string& name) {
         return prefix + CarriedName(*input, name) == column->name();
       };
@@ -203,12 +215,14 @@ Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& sli
     } else {
       columns.push_back(has_match ? *match++ : Unwrap(arrow::MakeArrayOfNull(schema.field(i)->type(), rows)));
     }
+    if (i == 1 && spec.has_dedup()) columns.back() = WhichAreKept(slice);
     fields.push_back(schema.field(i)->WithType(columns.back()->type()));
   }
   return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns));
 }
 
-void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt) {
+void CountMatches(const JobSpec& spec, const Block& block, Receipt& receipt) {
+  if (spec.has_dedup()) receipt.set_dropped_rows(block.best.size());
   for (int64_t query = 0; query < std::ssize(block.best.offsets) - 1; ++query) {
     if (block.best.offsets[query + 1] - block.best.offsets[query] <= spec.k()) continue;
     receipt.set_queries_cut_off(receipt.queries_cut_off() + 1);

@@ -12,7 +12,17 @@
 
 namespace nearjoin {
 
-inline constexpr const char* kBaseIdColumn = "base_id";
+// The columns that come before the carried ones.
+struct FixedColumns {
+  static FixedColumns Of(const JobSpec& spec) {
+    return spec.has_dedup() ? FixedColumns{"id", "keep", "duplicate_of"} : FixedColumns();
+  }
+
+  const char* query_id = "query_id";
+  const char* verdict = "rank";
+  const char* base_id = "base_id";
+  const char* score = "score";
+};
 
 // In the inputs' types. Throws kUsage if two columns would have one name.
 std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan);
@@ -47,8 +57,8 @@ ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, Res
 Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
                  const std::vector<Batch>& carried, const arrow::Schema& schema);
 
-// Counts the block's queries that have more than k matches. Unless that k was chosen as a number, one refuses
-// the job.
-void NoteCutOffs(const JobSpec& spec, const Block& block, Receipt& receipt);
+// Counts the rows that a deduplication drops, and the queries that have more than k matches. Unless that k
+// was chosen as a number, one of those refuses the job.
+void CountMatches(const JobSpec& spec, const Block& block, Receipt& receipt);
 
 }  // namespace nearjoin

@@ -1,11 +1,14 @@
 #include "join/sorted_column.h"
 
+#include <arrow/array/builder_binary.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <optional>
+#include <ranges>
+#include <string>
 
 #include "base/arrow_status.h"
 #include "exchange/batches.h"
@@ -32,9 +35,11 @@ ArrayPtr Widened(const ArrayPtr& column) {
 
 // Calls visit(key_at) for a widened column. Keys are ordered as the values are, and a NaN has none.
 void WithKeys(const arrow::Array& column, const auto& visit) {
-  if (const auto* texts = dynamic_cast<const arrow::LargeBinaryArray*>(&column)) {
+  if (column.type_id() == arrow::Type::LARGE_BINARY) {
+    const auto* texts = static_cast<const arrow::LargeBinaryArray*>(&column);
     visit([&](int64_t row) { return std::optional(texts->GetView(row)); });
-  } else if (const auto* decimals = dynamic_cast<const arrow::Decimal256Array*>(&column)) {
+  } else if (column.type_id() == arrow::Type::DECIMAL256) {
+    const auto* decimals = static_cast<const arrow::Decimal256Array*>(&column);
     visit([&](int64_t row) { return std::optional(arrow::Decimal256(decimals->GetValue(row))); });
   } else {
     visit([id = column.type_id(),
@@ -71,7 +76,48 @@ auto SortByKey(const arrow::Array& column, const auto& key_at) {
   return rows;
 }
 
+void AppendInOrder(uint64_t word, std::string& bytes) {
+  for (int shift = 56; shift >= 0; shift -= 8) bytes.push_back(static_cast<char>(word >> shift));
+}
+
+void AppendInOrder(const arrow::Decimal256& decimal, std::string& bytes) {
+  auto words = decimal.little_endian_array();
+  words.back() ^= kSignBit;
+  for (const uint64_t word : words | std::views::reverse) AppendInOrder(word, bytes);
+}
+
+// Two zeros end it, and so come before anything that could follow.
+void AppendInOrder(std::string_view text, std::string& bytes) {
+  for (const char letter : text) {
+    bytes.push_back(letter);
+    if (letter == 0) bytes.push_back(1);
+  }
+  bytes.append(2, 0);
+}
+
 }  // namespace
+
+ArrayPtr InOneColumn(const std::vector<SortKey>& keys) {
+  enum Mark : char { kValue, kNan, kNull };
+  arrow::ArrayVector columns;
+  for (const SortKey& key : keys) columns.push_back(Widened(key.column));
+  arrow::LargeBinaryBuilder all;
+  std::string bytes;
+  for (int64_t row = 0; row < columns.front()->length(); ++row, bytes.clear()) {
+    for (size_t column = 0; column < columns.size(); ++column) {
+      WithKeys(*columns[column], [&](const auto& key_at) {
+        const bool is_null = columns[column]->IsNull(row);
+        const auto key = is_null ? std::nullopt : key_at(row);
+        bytes.push_back(key ? kValue : is_null ? kNull : kNan);
+        size_t next = bytes.size();
+        if (key) AppendInOrder(*key, bytes);
+        for (; keys[column].is_descending && next < bytes.size(); ++next) bytes[next] = ~bytes[next];
+      });
+    }
+    Check(all.Append(bytes));
+  }
+  return Unwrap(all.Finish());
+}
 
 SortedColumn::SortedColumn(const ArrayPtr& column) : valid_(column->length() - column->null_count()) {
   const ArrayPtr wide = Widened(column);

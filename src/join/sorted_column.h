@@ -39,4 +39,12 @@ class SortedColumn {
   uint32_t valid_ = 0;
 };
 
+struct SortKey {
+  std::shared_ptr<arrow::Array> column;
+  bool is_descending = false;
+};
+
+// Bytes for each row that sort as the columns do, one after another. NaN and then null come last either way.
+std::shared_ptr<arrow::Array> InOneColumn(const std::vector<SortKey>& keys);
+
 }  // namespace nearjoin

@@ -12,6 +12,7 @@
 #include "join/block.h"
 #include "join/id_room.h"
 #include "join/many_matches.h"
+#include "join/precedence.h"
 #include "join/query_sample.h"
 #include "join/ranked_condition.h"
 #include "join/row_filter.h"
@@ -203,6 +204,10 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.ranks = condition_->ranks();
     input.rank_lists = condition_->rank_lists();
   }
+  if (plan.spec().has_dedup()) {
+    precedence_ = std::make_shared<Precedence>(plan.spec(), OfAll(loaded, columns_.of_condition, pool),
+                                               labels_->column(kIdLabel), differ_keys_, input, pool);
+  }
   if (columns_.group_keys.count > 0)
     input.group_of_row = groups_.emplace(loaded, columns_.group_keys, pool).of_rows();
   shard_ = std::make_unique<Shard>(input, pool);
@@ -315,9 +320,10 @@ Hits Stripe::Find(const Plan& plan, const Rows& queries, const Search& search, P
       some = kernel::SliceOf(search, first, by_key.size());
       some.probes = {by_key.offsets, by_key.values};
     }
-    kernel::Append(
-        hits, condition_ ? FindWhere(plan.spec(), queries.batch->Slice(first, some.queries.rows), some, pool)
-                         : shard_->Find(some, pool));
+    const Batch batch = queries.batch->Slice(first, some.queries.rows);
+    kernel::Append(hits, condition_    ? FindWhere(plan.spec(), batch, some, pool)
+                         : precedence_ ? precedence_->FindEarlier(plan.spec(), *shard_, batch, some, pool)
+                                       : shard_->Find(some, pool));
   }
   return hits;
 }
@@ -344,7 +350,8 @@ Candidates Stripe::ToCandidates(Hits hits, const Matrix& queries, Step::Kind kin
       further.emplace_back(Candidates::kTwinList,
                            ArrayOf<uint32_t>(hits.rows, [&](uint32_t row) { return twins_[row].list; }));
     if (sieves_) {
-      const std::vector<Guess> guesses = shard_->GuessesAt(queries, hits, pool);
+      const std::vector<Guess> guesses =
+          shard_->GuessesAt(queries, precedence_ ? precedence_->AsMet(hits) : hits, pool);
       further.emplace_back(Candidates::kEstimate, ArrayOf<double>(guesses, &Guess::estimate));
       further.emplace_back(Candidates::kDeviation, ArrayOf<double>(guesses, &Guess::deviation));
     }

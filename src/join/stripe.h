@@ -25,6 +25,7 @@
 
 namespace nearjoin {
 
+class Precedence;
 class RankedCondition;
 
 struct TileInput {
@@ -89,6 +90,7 @@ class Stripe {
   std::optional<KeyLists> key_lists_;
   std::vector<KeyNumbers> differ_keys_;  // For each column.
   std::shared_ptr<const RankedCondition> condition_;
+  std::shared_ptr<const Precedence> precedence_;
   std::optional<GroupKeys> groups_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;

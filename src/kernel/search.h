@@ -53,6 +53,8 @@ struct ShardInput {
   std::span<const uint32_t> rank_lists;  // Each is a count, and so many ascending ranks.
   // Optional, for distinct searches. Groups are numbered from 0.
   std::span<const uint32_t> group_of_row;
+  // Optional, by row: 1 if no search meets it, since another row stands for it. See Search::stood_for.
+  std::span<const uint8_t> is_hidden;
 
   // The rest changes the speed, never the answer.
   uint32_t expected_k = 20;
@@ -90,6 +92,9 @@ struct Search {
   // Optional: hears of rows that `excluded` will soon be asked about, so that it can fetch what it needs.
   std::function<void(std::span<const uint32_t> rows)> prefetch_exclusions;
   PairCondition condition;
+  // Optional, with a condition and k = 1: the row that counts in place of one that the query may have. That
+  // is the row itself, or a hidden copy which comes after it by row_before. Safe on any thread.
+  std::function<uint32_t(uint32_t query, uint32_t row)> stood_for;
   bool distinct = false;  // Of each group, only the best row that the query may have counts.
   // It changes only the speed: the floors come from no rows, and so may lie far below the k-th best.
   bool floors_are_thresholds = false;

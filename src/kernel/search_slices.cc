@@ -17,6 +17,11 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
       return search.excluded(first + query, row);
     };
   }
+  if (search.stood_for) {
+    slice.stood_for = [&search, first](uint32_t query, uint32_t row) {
+      return search.stood_for(first + query, row);
+    };
+  }
   slice.condition = search.condition.From(first);
   return slice;
 }

@@ -105,6 +105,7 @@ Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapsh
   };
   const Reading reading(room, DescribeRows(table, range), PlannedBytes(table, range));
   Rows rows = ReadRows(store, table, range, SIZE_MAX, [&](const InvalidRow& row) {
+    if (plan.spec().has_dedup() && &table != &plan.queries()) return;  // They are the same rows.
     lines += ToJson(row) + "\n";
     ++skipped;
     if (receipt.skipped_size() < kSkippedRowsShown) *receipt.add_skipped() = row;

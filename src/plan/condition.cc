@@ -1,6 +1,7 @@
 #include "plan/condition.h"
 
 #include <algorithm>
+#include <format>
 #include <utility>
 
 #include "base/shared_by_key.h"
@@ -33,6 +34,13 @@ void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
   SettlePartitionKeys(queries, base, PairedKeys(spec));
   const int first_key = AttributeSchema(base)->num_fields() - static_cast<int>(BaseKeyColumns(spec).size());
   for (int key = 0; key < spec.distinct_on_size(); ++key) SettleGroupKey(base, first_key + key);
+  if (!spec.dedup().prefer().empty()) {
+    // Folders are ordered as a condition would order them.
+    std::string order;
+    for (int column = 0; column < spec.dedup().prefer_size(); ++column)
+      order += std::format("{0}base.c{1} < query.c{1}", column > 0 ? " AND " : "", column);
+    SettleConditionFolders(queries, base, *table::ParsePairFilter(order), PairedKeys(spec));
+  }
   if (spec.where().empty()) return;
   const auto parsed = table::ParsePairFilter(spec.where());
   table::RequireFieldsAt(parsed->quoted_dots[table::Term::kQuery], queries);

@@ -43,6 +43,7 @@ void AddAnswers(Receipt& sum, const Receipt& more) {
   sum.mutable_keys()->MergeFrom(more.keys());
   sum.set_queries(sum.queries() + more.queries());
   sum.set_queries_cut_off(sum.queries_cut_off() + more.queries_cut_off());
+  sum.set_dropped_rows(sum.dropped_rows() + more.dropped_rows());
   sum.mutable_cleared_doubts()->MergeFrom(more.cleared_doubts());
   sum.set_balance(sum.balance() + more.balance());
   Add(*sum.mutable_counters(), more.counters());

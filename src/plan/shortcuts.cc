@@ -54,13 +54,14 @@ bool Supports(Shortcut shortcut, const JobSpec& spec) {
     case Shortcut::kSketches:
       return IsPlainBut(
           spec, {JobSpec::kNprobeFieldNumber, JobSpec::kDifferOnFieldNumber, JobSpec::kExcludeFieldNumber,
-                 JobSpec::kWhereFieldNumber, JobSpec::kDistinctOnFieldNumber});
+                 JobSpec::kWhereFieldNumber, JobSpec::kDistinctOnFieldNumber, JobSpec::kDedupFieldNumber});
     case Shortcut::kCodes:
       return IsPlainBut(
           spec, {JobSpec::kNprobeFieldNumber, JobSpec::kDifferOnFieldNumber, JobSpec::kExcludeFieldNumber});
     case Shortcut::kSieve:
-      return IsPlainBut(spec, {JobSpec::kDifferOnFieldNumber, JobSpec::kExcludeFieldNumber,
-                               JobSpec::kWhereFieldNumber, JobSpec::kDistinctOnFieldNumber});
+      return IsPlainBut(
+          spec, {JobSpec::kDifferOnFieldNumber, JobSpec::kExcludeFieldNumber, JobSpec::kWhereFieldNumber,
+                 JobSpec::kDistinctOnFieldNumber, JobSpec::kDedupFieldNumber});
   }
   return false;
 }

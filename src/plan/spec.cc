@@ -1,5 +1,9 @@
 #include "plan/spec.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cctype>
 #include <cmath>
@@ -24,8 +28,10 @@ std::vector<std::string> KeysOf(const JobSpec& spec) {
 }
 
 std::vector<std::string> ConditionColumns(const JobSpec& spec, table::Term::Side side) {
-  return spec.where().empty() ? std::vector<std::string>()
-                              : table::ParsePairFilter(spec.where())->columns[side];
+  if (!spec.where().empty()) return table::ParsePairFilter(spec.where())->columns[side];
+  std::vector<std::string> columns;
+  for (const Dedup::Preference& each : spec.dedup().prefer()) columns.push_back(each.column());
+  return columns;
 }
 
 void ValidateKey(std::string_view option, const std::string& key) {
@@ -41,6 +47,14 @@ void ValidateVectorType(const TableSpec& table, JobSpec::Metric metric) {
          "pass --metric hamming");
   Refuse(!has_bits && metric == JobSpec::HAMMING, "hamming compares only bits",
          "pass --vector-type bits if the vectors are bytes of eight bits each");
+}
+
+void ValidateDedup(const JobSpec& spec) {
+  Refuse(spec.out() == spec.base().url(), "--out is the table", "write the result somewhere else");
+  Refuse(!spec.has_min_score() && !spec.has_max_distance(), "dedup needs a threshold",
+         MetricOf(spec) == Metric::kL2 ? "give --max-distance" : "give --min-score, such as 0.95");
+  Refuse(AsDedup(spec).SerializeAsString() != spec.SerializeAsString(),
+         "the job has options that dedup does not take", "use a client of the cluster's version");
 }
 
 void ValidateJoin(const JobSpec& spec) {
@@ -95,6 +109,7 @@ void ValidatePartition(const OutputPartition& partition) {
 }  // namespace
 
 void ValidateSpec(const JobSpec& spec) {
+  if (spec.has_dedup()) ValidateDedup(spec);
   Refuse(spec.lists() > ivf::kMostLists,
          std::format("--lists must be at most {}, not {}", ivf::kMostLists, spec.lists()));
   Refuse(!JobSpec::Kind_IsValid(spec.kind()) || !JobSpec::Metric_IsValid(spec.metric()),
@@ -131,6 +146,34 @@ void ValidateJobId(const std::string& job_id) {
   Refuse(job_id.empty() || job_id.size() > kMaxLength || job_id[0] == '.' ||
              !std::ranges::all_of(job_id, allowed),
          std::format("a job id has 1 to {} letters, digits, '-', '_' or '.', and no '.' first", kMaxLength));
+}
+
+JobSpec AsDedup(JobSpec spec) {
+  auto carried = spec.queries().columns();
+  *spec.mutable_queries() = spec.base();
+  *spec.mutable_queries()->mutable_columns() = std::move(carried);
+  spec.mutable_dedup();
+  spec.set_k(1);
+  spec.set_keep_unmatched(true);
+  for (const char* name :
+       {"kind", "k_is_default", "index", "exclude", "exclude_self", "where", "distinct_on"})
+    JobSpec::GetReflection()->ClearField(&spec, JobSpec::descriptor()->FindFieldByName(name));
+  return spec;
+}
+
+void AddPreferences(const std::string& text, Dedup& dedup) {
+  for (std::string_view term : absl::StrSplit(text, ',')) {
+    term = absl::StripAsciiWhitespace(term);
+    Dedup::Preference& preference = *dedup.add_prefer();
+    preference.set_descending(absl::EndsWithIgnoreCase(term, " DESC"));
+    if (preference.descending() || absl::EndsWithIgnoreCase(term, " ASC"))
+      term = absl::StripAsciiWhitespace(term.substr(0, term.rfind(' ')));
+    if (term.size() > 1 && (term[0] == '"' || term[0] == '`') && term.find(term[0], 1) == term.size() - 1)
+      term = term.substr(1, term.size() - 2);
+    Refuse(term.empty(), std::format("--prefer '{}' has an empty name", text),
+           "it takes COLUMN [DESC],..., as in \"quality DESC, day\"");
+    preference.set_column(term);
+  }
 }
 
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec) {
@@ -200,16 +243,18 @@ bool HasThreshold(const JobSpec& spec) {
                              [&](const table::PairComparison& term) { return !term.outcomes[worse]; });
 }
 
+bool CountsCutOffs(const JobSpec& spec) { return HasThreshold(spec) && !spec.has_dedup(); }
+
 double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes) {
   const double among_clusters = std::sqrt(lists) / 4 + 4;
   return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::max(among_clusters, likely_probes));
 }
 
-uint32_t NeighboursSought(const JobSpec& spec) { return spec.k() + (HasThreshold(spec) ? 1 : 0); }
+uint32_t NeighboursSought(const JobSpec& spec) { return spec.k() + (CountsCutOffs(spec) ? 1 : 0); }
 
 uint32_t KOfMethod(const JobSpec& spec) { return spec.k() == kEveryMatch ? 20 : spec.k(); }
 uint32_t KOfSample(const JobSpec& spec) { return spec.k() == kEveryMatch ? 1000 : spec.k(); }
-uint32_t NeighboursOfMethod(const JobSpec& spec) { return KOfMethod(spec) + (HasThreshold(spec) ? 1 : 0); }
-uint32_t NeighboursOfSample(const JobSpec& spec) { return KOfSample(spec) + (HasThreshold(spec) ? 1 : 0); }
+uint32_t NeighboursOfMethod(const JobSpec& spec) { return KOfMethod(spec) + (CountsCutOffs(spec) ? 1 : 0); }
+uint32_t NeighboursOfSample(const JobSpec& spec) { return KOfSample(spec) + (CountsCutOffs(spec) ? 1 : 0); }
 
 }  // namespace nearjoin

@@ -20,8 +20,13 @@ void ValidateSpec(const JobSpec& spec);
 void ValidateK(uint64_t k);  // As a number.
 void ValidateJobId(const std::string& job_id);
 
-// The columns that one table gives to --distinct-on, --where, --differ-on and --match-on, in that order. The
-// spec has those of the last two as COLUMN or QUERY_COLUMN=BASE_COLUMN.
+// The join of the base with itself that deduplicates it. Each row gets its best earlier match, or nulls.
+JobSpec AsDedup(JobSpec spec);
+// From COLUMN [ASC|DESC],... Throws kUsage.
+void AddPreferences(const std::string& text, Dedup& dedup);
+
+// The columns that one table gives to --distinct-on, --where or --prefer, --differ-on and --match-on, in that
+// order. The spec has those of the last two as COLUMN or QUERY_COLUMN=BASE_COLUMN.
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec);
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
 // How to open the table of --exclude, which has no vectors.
@@ -41,11 +46,13 @@ double ReportedScore(const JobSpec& spec, double merit);
 double ThresholdOf(const JobSpec& spec);
 // Whether the job drops rows for a score that is too poor, by an option or by a bound in --where.
 bool HasThreshold(const JobSpec& spec);
+// Whether it counts the queries that have more than k matches within that.
+bool CountsCutOffs(const JobSpec& spec);
 
 // How many lists a query is expected to probe. Only the speed depends on it.
 double ExpectedProbes(const JobSpec& spec, uint32_t lists, double likely_probes);
 
-// How many neighbours a join looks for. Under a threshold, one more than k shows that a query was cut off.
+// How many neighbours a join looks for. One more than k shows that a query was cut off.
 uint32_t NeighboursSought(const JobSpec& spec);
 
 // APPROX takes `-k all` for two other values: a k that sizes its lists and its rule, and the most matches of

@@ -43,7 +43,7 @@ void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
   };
   if (arrow::is_floating(*column.type())) {
     mix(arrow::float64(), bits_at);
-  } else if (arrow::is_integer(*column.type())) {
+  } else if (arrow::is_integer(*column.type()) || column.type_id() == arrow::Type::BOOL) {
     mix(arrow::int64(), bits_at);
   } else if (arrow::is_decimal(*column.type())) {
     const int32_t scale = static_cast<const arrow::DecimalType&>(*column.type()).scale();
@@ -57,13 +57,25 @@ void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
 
 uint64_t Sum(std::span<const uint64_t> hashes) { return std::reduce(hashes.begin(), hashes.end()); }
 
-// Calls `visit` with a hash for each pair of ids. A null base id makes no pair.
+bool IsOfDedup(const ResultReader& result) {
+  return result.schema().GetFieldIndex("keep") >= 0 && result.schema().GetFieldIndex("rank") < 0;
+}
+
+std::vector<std::string> FixedColumnsOf(const ResultReader& result) {
+  if (IsOfDedup(result)) return {"id", "keep", "duplicate_of", "score"};
+  return {"query_id", "rank", "base_id", "score"};
+}
+
+// Calls `visit` with a hash for each pair of ids. A null base id makes no pair. Of a deduplication's pairs,
+// only the dropped row counts.
 void ForEachPair(const ResultReader& result, Pool& pool,
                  const std::function<void(std::span<const uint64_t>)>& visit) {
-  result.ForEachBatch({"query_id", "base_id"}, pool, [&](const arrow::RecordBatch& batch) {
+  const std::vector<std::string> columns = FixedColumnsOf(result);
+  result.ForEachBatch({columns[0], columns[2]}, pool, [&](const arrow::RecordBatch& batch) {
     std::vector<uint64_t> hashes(batch.num_rows());
-    for (const auto& ids : batch.columns()) MixIn(*ids, hashes);
     const auto base_ids = batch.column(1);
+    MixIn(*batch.column(0), hashes);
+    if (!IsOfDedup(result)) MixIn(*base_ids, hashes);
     size_t pairs = 0;
     for (size_t row = 0; row < hashes.size(); ++row) {
       if (base_ids->IsValid(row)) hashes[pairs++] = hashes[row];
@@ -91,7 +103,7 @@ Digest DigestBatch(const arrow::RecordBatch& batch) {
 
 Digest DigestResult(const ResultReader& result, Pool& pool) {
   Digest digest;
-  result.ForEachBatch({"query_id", "rank", "base_id", "score"}, pool,
+  result.ForEachBatch(FixedColumnsOf(result), pool,
                       [&](const arrow::RecordBatch& batch) { digest.Add(DigestBatch(batch)); });
   return digest;
 }

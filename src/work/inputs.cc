@@ -9,6 +9,7 @@
 #include "base/reading_room.h"
 #include "index/freshness.h"
 #include "join/exclusions.h"
+#include "join/precedence.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
 #include "plan/build.h"
@@ -32,6 +33,8 @@ void RequireJoinable(const Plan& plan) {
   if (const auto condition = ConditionOf(plan.spec(), plan.queries(), plan.base())) condition->Whole();
   for (int key = 0; key < plan.spec().distinct_on_size(); ++key)
     RequireGroupKey(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key));
+  for (int key = 0; key < plan.spec().dedup().prefer_size(); ++key)
+    RequireOrder(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key));
   if (plan.queries().rows() == 0 || plan.base().rows() == 0) return;
   if (plan.queries().dims() != plan.base().dims() && plan.queries().dims() > 0 && plan.base().dims() > 0) {
     throw Error(ErrorKind::kInput,
@@ -110,8 +113,8 @@ std::vector<Input> InputsOf(const JobSpec& spec) {
     table.mutable_columns()->Add(keys.begin(), keys.end());
     return table;
   };
-  std::vector<Input> inputs{{"query", {with_keys(spec.queries(), QueryKeyColumns(spec))}},
-                            {"base", {with_keys(spec.base(), BaseKeyColumns(spec))}}};
+  std::vector<Input> inputs{{"query", {with_keys(spec.queries(), QueryKeyColumns(spec))}, !spec.has_dedup()},
+                            {"base", {with_keys(spec.base(), BaseKeyColumns(spec))}, !spec.has_dedup()}};
   if (!spec.exclude().empty())
     inputs.push_back({.side = "exclude",
                       .table = {.spec = ExclusionsSpec(spec), .wants_vectors = false},
@@ -125,7 +128,7 @@ void NamingSide(const Input& input, const std::function<void()>& open) {
 
 Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
   Inputs inputs{InputsOf(spec)};
-  store_pool.ParallelFor(inputs.tables.size(), [&](size_t number) {
+  store_pool.ParallelFor(spec.has_dedup() ? 1 : inputs.tables.size(), [&](size_t number) {
     Input& input = inputs.tables[number];
     if (input.side == "base" && input.is_joined && !spec.index().empty()) {
       inputs.index = FindIndex(store, spec.index());
@@ -137,6 +140,8 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
     input.table.listing = table::ListTable(store, input.table.spec, store_pool);
     NamingSide(input, [&] { table::LearnColumns(store, input.table.spec, input.table.listing); });
   });
+  // One listing gives both sides one snapshot, however the table changes meanwhile.
+  if (spec.has_dedup()) inputs.tables.back().table.listing = inputs.tables.front().table.listing;
   return inputs;
 }
 

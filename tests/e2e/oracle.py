@@ -1,5 +1,7 @@
 """An independent brute force, with the score of docs/kernel.md, and small tables to run it on."""
 
+import operator
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -83,6 +85,27 @@ def brute_force(
             found = [(query["id"], None, None, None, *carried, *[None] * len(base_columns))]
         rows += found
     return sorted(rows, key=lambda row: (row[0], row[1] or 0))
+
+
+def in_order_of_dedup(rows, prefer):
+    """`prefer` has COLUMN or COLUMN DESC. Values come first, then NaN, then nulls."""
+    rows = sorted(rows, key=lambda row: row["id"].encode() if isinstance(row["id"], str) else row["id"])
+    for term in reversed(prefer):
+        name = term.removesuffix(" DESC")
+        nulls = [row for row in rows if row[name] is None]
+        nans = [row for row in rows if row[name] != row[name]]
+        values = [row for row in rows if row[name] is not None and row[name] == row[name]]
+        rows = [*sorted(values, key=operator.itemgetter(name), reverse=name != term), *nans, *nulls]
+    return rows
+
+
+def brute_force_dedup(table, threshold, prefer=(), first=None, **options):
+    """The result's rows as tuples, sorted. With `first`, only those for so many of the table's."""
+    ordered = in_order_of_dedup(table.drop_columns("vector").to_pylist(), prefer)
+    place = {row["id"]: number for number, row in enumerate(ordered)}
+    options |= {"threshold": threshold, "where": lambda query, row, _: place[row["id"]] < place[query["id"]]}
+    rows = brute_force(table.slice(0, first), table, 1, keep_unmatched=True, **options)
+    return [(own, rank is None, *others) for own, rank, *others in rows]
 
 
 def read_table(out):

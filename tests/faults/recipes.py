@@ -53,6 +53,8 @@ class Recipe:
         return self.words[self.words.index(name) + 1] if name in self.words else ""
 
     def arguments(self, out: str) -> list[str]:
+        if self.command == "dedup":
+            return [self.command, "--table", f"{self.inputs}/{self.base}", "--out", out, *self.words]
         queries = ["--queries", f"{self.inputs}/{self.queries}"] if self.command == "join" else []
         return [self.command, *queries, "--base", f"{self.inputs}/{self.base}", "--out", out, *self.words]
 
@@ -145,6 +147,8 @@ class Tables:
     def of(self, recipe: Recipe) -> tuple[pa.Table, pa.Table]:
         """The rows of its queries and of its base that meet its filters."""
         queries, base = self.queries, self.base
+        if recipe.command == "dedup":
+            return queries, queries
         if recipe.base == "noted.parquet":
             queries, base = self.few_queries, self.noted_base
         elif recipe.base == "packed.parquet":
@@ -205,6 +209,13 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         queries = QUERIES_OF.get(base, "queries.parquet")
         return Recipe(name, "join", inputs, base, words, queries, {"k": k, "metric": metric} | oracle)
 
+    def dedup(name: str, *options: Option) -> Recipe:
+        prefer: Option = ["--prefer", "shop DESC"], {"prefer": ["shop DESC"]}
+        chosen = [(["--metric", metric], {"metric": metric}), _choices_of_result(metric)[0], prefer, *options]
+        oracle = {name: value for _, arguments in chosen for name, value in arguments.items()}
+        words = [word for words, _ in chosen for word in words]
+        return Recipe(name, "dedup", inputs, "queries.parquet", words, oracle=oracle)
+
     def version(number: int) -> Option:
         return ["--base-version", str(number)], {}
 
@@ -245,6 +256,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         join("int8", "packed.parquet", k, packed("int8", 4)),
         join("bits", "packed.parquet", k, packed("bits", 37), metric="hamming"),
         join("every-match", "base", None, *_choices_of_result(metric)[: 1 + seed % 4]),
+        dedup("dedup"),
+        dedup("approx-dedup", probing, (["--lists", "12"], {})),
         index("index", 0),
         index("index-refresh", 1),
         join("approx-indexed", "delta", 5, version(1), probing),

@@ -8,7 +8,7 @@ from itertools import product
 import pyarrow as pa
 
 from tests.e2e.harness import Nearjoin
-from tests.e2e.oracle import brute_force
+from tests.e2e.oracle import brute_force, brute_force_dedup
 from tests.faults import storage
 from tests.faults.recipes import BASE_ROWS, QUERIES, Recipe, Tables
 from tests.faults.record import Reference
@@ -78,6 +78,20 @@ def _index_flaws(_recipe: Recipe, _queries: pa.Table, base: pa.Table, result: pa
         yield "the index does not hold each base row once"
 
 
+def _dedup_flaws(recipe: Recipe, table: pa.Table, _base: pa.Table, result: pa.Table) -> Iterator[str]:
+    """Under --approx a row may be kept, or be dropped for a worse match, unless its best is a copy."""
+    vectors = dict(zip(table["id"].to_pylist(), table["vector"].to_pylist(), strict=True))
+    found = {row[0]: row for row in storage.sorted_rows(result)}
+    if result.num_rows != table.num_rows or found.keys() != vectors.keys():
+        yield "the result does not have each row once"
+        return
+    for true_row in brute_force_dedup(table, first=QUERIES, **recipe.oracle):
+        row = found[true_row[0]]
+        may_differ = recipe.method == "approx" and not true_row[1] and vectors[row[0]] != vectors[true_row[2]]
+        if repr(row) != repr(true_row) and not may_differ:
+            yield f"{row}, and brute force has {true_row}"
+
+
 FIND_FLAWS = {"exact": _exact_flaws, "approx": _approx_flaws, "index": _index_flaws}
 
 
@@ -90,7 +104,8 @@ def make_references(nearjoin: Nearjoin, tables: Tables, recipes: dict[str, Recip
                 storage.allow_deletion_vectors(out)
             report = nearjoin.json(*recipe.with_index(index).arguments(out), "--threads", 1)
             result = storage.rows_of(storage.open_table(out))
-            flaws = list(FIND_FLAWS[recipe.method](recipe, *tables.of(recipe), result))
+            find_flaws = _dedup_flaws if recipe.command == "dedup" else FIND_FLAWS[recipe.method]
+            flaws = list(find_flaws(recipe, *tables.of(recipe), result))
             # Only --approx leaves the program a choice: it joins exactly where that is quicker.
             if recipe.method != "approx" and report["method"] != recipe.method:
                 flaws.insert(0, f"the method is {report['method']}, not {recipe.method}")

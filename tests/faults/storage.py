@@ -102,6 +102,7 @@ def rows_of(delta: DeltaTable) -> pa.Table:
 
 def sorted_rows(table: pa.Table) -> list[Row]:
     keys = ["query_id", "rank"] if "rank" in table.column_names else ["source_row"]
+    keys = ["id"] if "keep" in table.column_names else keys
     ordered = table.sort_by([(key, "ascending") for key in keys])
     return list(zip(*(column.to_pylist() for column in ordered.columns), strict=True))
 

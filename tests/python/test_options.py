@@ -13,7 +13,8 @@ import nearjoin
 
 
 @pytest.mark.parametrize(
-    ("command", "options"), [("join", nearjoin.JoinOptions), ("index", nearjoin.IndexOptions)]
+    ("command", "options"),
+    [("join", nearjoin.JoinOptions), ("dedup", nearjoin.DedupOptions), ("index", nearjoin.IndexOptions)],
 )
 def test_python_has_the_commands_options(command, options):
     text = subprocess.check_output([os.environ["NEARJOIN_BIN"], command, "--help"], text=True)
@@ -23,6 +24,7 @@ def test_python_has_the_commands_options(command, options):
     handled_otherwise = {
         "queries",
         "base",
+        "table",
         "out",
         "exclude",
         "cluster",

@@ -165,6 +165,32 @@ struct Draft : Join {
     spec.set_k(kEveryMatch);
   }
 
+  // A null comes last, whichever way a column is ordered.
+  void Prefer() {
+    const auto last = [](auto value, int sign) { return std::pair(!value, sign * value.value_or(0)); };
+    const auto add = [&](const char* text, auto key) {
+      AddPreferences(text, *spec.mutable_dedup());
+      rules.emplace_back([=](auto& query, auto& base, double) {
+        return std::pair(key(base), base.id) < std::pair(key(query), query.id);
+      });
+    };
+    switch (dice.Int(0, 2)) {
+      case 0:
+        return add("tag DESC", [](const Row& row) { return -row.tag; });
+      case 1:
+        return add("key DESC", [=](const Row& row) { return last(row.key, -1); });
+      default:
+        return add("key, bound DESC",
+                   [=](const Row& row) { return std::pair(last(row.key, 1), last(row.bound, -1)); });
+    }
+  }
+
+  void FilterTable() {
+    spec.mutable_base()->set_where("tag NOT BETWEEN 10 AND 25");
+    asks = [](const Row& row) { return row.tag < 10 || row.tag > 25; };
+    rules.emplace_back([passes = asks](auto&, auto& base, double) { return passes(base); });
+  }
+
   void OnQuarter() {
     options.emplace("--recall");
     spec.set_approx(true);
@@ -209,7 +235,28 @@ constexpr Option kOptions[] = {{nullptr, 1, &Draft::SmallK, true},
                                {"--base-columns", 0.4, &Draft::Carry, true},
                                {"--keep-unmatched", 0.3, &Draft::KeepUnmatched, true}};
 
+constexpr Option kOptionsOfDedup[] = {
+    {nullptr, 1, &Draft::Threshold},         {nullptr, 0.55, &Draft::Approximate},
+    {"--prefer", 0.7, &Draft::Prefer},       {"--match-on", 0.2, &Draft::MatchOn},
+    {"--differ-on", 0.35, &Draft::DifferOn}, {"--base-where", 0.2, &Draft::FilterTable},
+    {"--base-columns", 0.3, &Draft::Carry}};
+
 }  // namespace
+
+Join DrawDedup(Dice dice, const Inputs& inputs, const Rankings& rankings) {
+  Draft draft{{inputs.spec, inputs.options}, dice, inputs, rankings};
+  for (const Option& option : kOptionsOfDedup) {
+    if (!draft.dice.Chance(option.chance)) continue;
+    if (option.name != nullptr) draft.options.emplace(option.name);
+    (draft.*option.add)();
+  }
+  if (!draft.spec.has_dedup())
+    draft.rules.emplace_back([](auto& query, auto& base, double) { return base.id < query.id; });
+  draft.spec = AsDedup(draft.spec);
+  for (const std::string& option : std::exchange(draft.options, {"dedup"}))
+    draft.options.insert("dedup " + option);
+  return draft;
+}
 
 double DrawScore(Dice& dice, const std::vector<brute_force::Scored>& ranking) {
   return ranking[static_cast<size_t>(dice.LogReal(1, 200) - 1) % ranking.size()].score;

@@ -24,4 +24,7 @@ double DrawScore(Dice& dice, const std::vector<brute_force::Scored>& ranking);
 // Each differs from the one before in a few options or in many, so that some can use its stripes.
 std::vector<Join> DrawJoins(Dice& dice, const Inputs& inputs, const Rankings& rankings, size_t count);
 
+// Of inputs whose base is their queries. Its options have names of their own.
+Join DrawDedup(Dice dice, const Inputs& inputs, const Rankings& rankings);
+
 }  // namespace nearjoin::search

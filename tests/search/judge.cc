@@ -87,6 +87,12 @@ struct Truth {
     }
   }
 
+  bool MayMatchCopy() const {
+    return std::ranges::any_of(ranking, [&](const auto& pair) {
+      return inputs.base[pair.row].vector == query.vector && Allows(pair);
+    });
+  }
+
   void RequireTrueMatches(Matches found) const {
     std::set<int64_t> groups;
     auto next = ranking.begin();
@@ -109,6 +115,14 @@ struct Truth {
     }
   }
 };
+
+void JudgeReportOfDedup(const Result& result) {
+  const auto dropped =
+      std::ranges::count_if(result.rows, [](const Match& row) { return row.rank.has_value(); });
+  if (std::cmp_not_equal(result.report.dropped_rows(), dropped))
+    throw std::runtime_error(
+        std::format("{} rows are dropped, but the report says {}", dropped, result.report.dropped_rows()));
+}
 
 }  // namespace
 
@@ -136,11 +150,14 @@ void Judge(const Inputs& inputs, const Rankings& rankings, const Join& join, con
     } else {
       truth.RequireTrueMatches(found);
       truth.RequireCopies(found);
+      Expect(!spec.has_dedup() || !found.empty() || !truth.MayMatchCopy(), "been dropped for its copy",
+             query);
       Expect(join.drops_worse_scores ? found.size() <= best.size() : found.size() == best.size(),
              "k rows, or all its matches", query);
     }
   }
   if (judged != result.rows.size()) throw std::runtime_error("the result has rows of no query");
+  if (spec.has_dedup()) return JudgeReportOfDedup(result);
   if (is_exact && join.drops_worse_scores && result.report.queries_cut_off() != cut_off)
     throw std::runtime_error(std::format("{} queries are cut off, but the report says {}", cut_off,
                                          result.report.queries_cut_off()));

@@ -122,6 +122,18 @@ Names AllowedPairs() {
         pairs.insert(NameOfPair(true, name, option));
     }
   }
+  for (const bool is_exact : {false, true}) {
+    for (const char* option : {"COSINE", "DOT", "L2", "HAMMING", "string ids", "--row-ids", "--invalid skip",
+                               "--prefer", "--match-on", "--differ-on", "--base-where", "--base-columns"})
+      pairs.insert(NameOfPair(is_exact, "groups of copies", std::format("dedup {}", option)));
+    for (const char* shortcut : {"pruning", "sparse rows", "values on scratch", "stripes of lists"})
+      pairs.insert(NameOfPair(is_exact, shortcut, "dedup"));
+  }
+  for (const char* shortcut :
+       {"staircase", "slices", "sketches", "passes", "streamed base", "streamed queries"})
+    pairs.insert(NameOfPair(/*is_exact=*/true, shortcut, "dedup"));
+  for (const char* shortcut : {"sieve", "spilling", "own list", "second round", "elevator", "inbox"})
+    pairs.insert(NameOfPair(/*is_exact=*/false, shortcut, "dedup"));
   return pairs;
 }
 

@@ -29,6 +29,7 @@ class Trial {
     inputs_.spec.mutable_tuning()->set_branches(dice_.Chance(0.25) ? 3 : 0);
     if (dice_.Chance(0.5)) DrawIndex();
     joins_ = DrawJoins(dice_, inputs_, rankings_, kJoins);
+    DrawDedupOfQueries();
   }
 
   Verdict Run() {
@@ -50,6 +51,14 @@ class Trial {
  private:
   Files EncodeBase(const std::vector<Row>& rows) {
     return Encode(dice_, inputs_, rows, /*is_widened=*/seed_ % 3 == 2);
+  }
+
+  void DrawDedupOfQueries() {
+    dedup_.inputs = {inputs_.spec, inputs_.options, inputs_.queries, inputs_.queries};
+    *dedup_.inputs.spec.mutable_base() = inputs_.spec.queries();
+    dedup_.inputs.spec.set_lists(std::min(inputs_.spec.lists(), 12U));
+    dedup_.rankings = RankAll(dedup_.inputs);
+    dedup_.join = DrawDedup(Dice(~seed_), dedup_.inputs, dedup_.rankings);
   }
 
   void DrawIndex() {
@@ -90,6 +99,12 @@ class Trial {
       if (dice_.Chance(0.4)) RunJoin(join, cluster, chooser);
     }
     if (joins_.back().drops_worse_scores) RunWithDefaultK(cluster);
+    chooser.TakeShortcuts();
+    const Result result = cluster.Run(dedup_.join);
+    Judge(dedup_.inputs, dedup_.rankings, dedup_.join, result);
+    if (!dedup_.first_result) dedup_.first_result = result;
+    RequireSame(result, *dedup_.first_result);
+    NotePairs(dedup_.join, result, chooser);
   }
 
   void RunWithDefaultK(Cluster& cluster) {
@@ -112,6 +127,10 @@ class Trial {
     Judge(inputs_, rankings_, join, result);
     if (number == first_results_.size()) first_results_.push_back(result);
     RequireSame(result, first_results_[number]);
+    NotePairs(join, result, chooser);
+  }
+
+  void NotePairs(const Join& join, const Result& result, SeededChooser& chooser) {
     for (const std::string& shortcut : chooser.TakeShortcuts()) {
       for (const std::string& option : join.options)
         pairs_.insert(NameOfPair(result.report.method() == "exact", shortcut, option));
@@ -127,6 +146,12 @@ class Trial {
   std::optional<JobSpec> index_;
   std::vector<Join> joins_;
   std::vector<Result> first_results_;
+  struct {
+    Inputs inputs;
+    Rankings rankings;
+    Join join;
+    std::optional<Result> first_result;
+  } dedup_;
   Names pairs_;
 };
 

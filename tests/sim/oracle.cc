@@ -15,6 +15,12 @@ std::optional<int64_t> Carried(const TableSpec& spec, const Row& row) {
   return spec.columns().empty() ? std::nullopt : std::optional(row.tag);
 }
 
+// It goes only by `key`, whose nulls come last.
+auto PlaceInDedup(const Dedup& dedup, const Row& row) {
+  if (dedup.prefer().empty()) return std::tuple(false, int64_t{0}, row.id);
+  return std::tuple(!row.key, row.key.value_or(0) * (dedup.prefer(0).descending() ? -1 : 1), row.id);
+}
+
 void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& base,
                 const std::set<std::pair<Id, Id>>& excluded, std::vector<Match>& matches) {
   const Metric metric = spec.metric() == JobSpec::L2    ? Metric::kL2
@@ -24,6 +30,8 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
     const Row& row = base[position];
     if (!spec.match_on().empty() && (!query.key || query.key != row.key)) return std::nullopt;
     if (spec.exclude_self() && query.id == row.id) return std::nullopt;
+    if (spec.has_dedup() && PlaceInDedup(spec.dedup(), row) >= PlaceInDedup(spec.dedup(), query))
+      return std::nullopt;
     for (const std::string& column : spec.differ_on()) {
       if (column == "tag" ? query.tag == row.tag : query.key && query.key == row.key) return std::nullopt;
     }

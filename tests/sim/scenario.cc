@@ -246,6 +246,8 @@ class Scenario {
       job.spec.set_single_file(true);
     }
     if (is_calm_ && dice_.Chance(0.1)) Invalidate(dice_, dice_.Chance(0.5) ? job.base : job.queries);
+    if (auto aside = dice_.Aside(); aside && count == 1 && job.spec.index().empty() && aside->Chance(0.15))
+      MakeDedup(*aside, job);
     job.queries.Write(world_.store);
     job.earlier_base.value_or(job.base).Write(world_.store);
     // Some jobs are under way when the core heals, and some have long ended.
@@ -435,6 +437,7 @@ class Scenario {
     Table& table = dice_.Chance(0.7) ? job.base : job.queries;
     world_.timeline.Trace("{} is overwritten", table.url);
     table.WriteFile(world_.store, Revise(dice_, table));
+    if (job.spec.has_dedup()) (&table == &job.base ? job.queries : job.base) = table;
     auditor_.Expect(job, RightAnswer(job));
   }
 

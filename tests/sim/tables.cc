@@ -128,6 +128,7 @@ std::vector<Match> ReadMatches(std::string bytes) {
       Unwrap(Unwrap(Unwrap(builder.properties(properties)->Build())->ReadTable())->CombineChunksToBatch());
   const auto column = [&](const char* name) { return batch->GetColumnByName(name).get(); };
   const arrow::Array* scores = column("score");
+  const auto* kept = dynamic_cast<const arrow::BooleanArray*>(column("keep"));
 
   std::vector<Match> matches;
   for (int64_t row = 0; row < batch->num_rows(); ++row) {
@@ -138,9 +139,10 @@ std::vector<Match> ReadMatches(std::string bytes) {
                          .base_tag = IntegerAt(column("tag"), row)});
       continue;
     }
-    matches.push_back({.query_id = IdAt(column("query_id"), row).value(),
-                       .rank = IntegerAt(column("rank"), row),
-                       .base_id = IdAt(column("base_id"), row),
+    const bool is_dropped = kept != nullptr && !kept->Value(row);
+    matches.push_back({.query_id = IdAt(column(kept != nullptr ? "id" : "query_id"), row).value(),
+                       .rank = is_dropped ? 1 : IntegerAt(column("rank"), row),
+                       .base_id = IdAt(column(kept != nullptr ? "duplicate_of" : "base_id"), row),
                        .score_bits = scores->IsNull(row)
                                          ? std::nullopt
                                          : std::optional(scores->data()->GetValues<uint64_t>(1)[row]),

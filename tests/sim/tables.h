@@ -63,7 +63,7 @@ struct Match {
 };
 
 // Decodes a part file with Parquet's own reader. An index's rows come with their source row as the
-// query, and their centroid as the rank.
+// query, and their centroid as the rank. A row that a deduplication drops has rank 1.
 std::vector<Match> ReadMatches(std::string bytes);
 
 }  // namespace nearjoin::sim

@@ -289,6 +289,23 @@ Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_col
   return job;
 }
 
+void MakeDedup(Dice dice, Job& job) {
+  std::vector<int> numbers(job.base.Rows().size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  dice.Shuffle(numbers);
+  const Style style{.string_ids = job.base.string_ids, .id_prefix = dice.Pick({"", "a-long-prefix-"})};
+  for (std::vector<Row>& file : job.base.files) {
+    for (Row& row : file) row.id = MakeId(style, numbers[row.tag]);
+  }
+  job.queries = job.base;
+  JobSpec& spec = job.spec;
+  spec.clear_calibrate_on();
+  spec.metric() == JobSpec::L2 ? spec.set_max_distance(dice.Int(0, 2))
+                               : spec.set_min_score(dice.Pick({0.0, 0.5, 1.0}));
+  if (dice.Chance(0.6)) AddPreferences(dice.Pick({"key", "key DESC"}), *spec.mutable_dedup());
+  spec = AsDedup(spec);
+}
+
 Job IndexJobFor(const Job& join, const std::string& id) {
   Job job{.id = id, .base = join.base, .earlier_base = join.earlier_base};
   job.spec.set_kind(JobSpec::INDEX);

@@ -28,6 +28,9 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
 // right for it, or nearly so. With `keeps_columns` its result has the same columns.
 Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_columns);
 
+// Turns a join with no index into a deduplication of its base, whose rows get new ids.
+void MakeDedup(Dice dice, Job& job);
+
 // Builds or refreshes the index that the join names.
 Job IndexJobFor(const Job& join, const std::string& id);
 // The build that comes before this refresh.

@@ -15,7 +15,7 @@ from pyiceberg.utils.datetime import date_to_days
 
 from nearjoin._errors import InputError, UsageError
 from nearjoin._iceberg.offers import turn_property
-from nearjoin._output import RESULT_COLUMNS
+from nearjoin._output import DEDUP_COLUMNS, JOIN_COLUMNS
 
 
 class Partition(NamedTuple):
@@ -44,7 +44,8 @@ def require_result_table(table: Table) -> None:
     is_blank = all(column.field_id in keys for column in table.schema().fields)
     columns = {column.name.lower() for column in table.schema().fields}
     was_written = any(key.startswith(turn_property("")) for key in table.properties)
-    if not (is_blank or was_written) and (lacking := [c for c in RESULT_COLUMNS if c not in columns]):
+    wanted = DEDUP_COLUMNS if "duplicate_of" in columns else JOIN_COLUMNS
+    if not (is_blank or was_written) and (lacking := [c for c in wanted if c not in columns]):
         raise UsageError(
             f"{name} is no table of results: it lacks {', '.join(lacking)}",
             "a job replaces its output's rows, so pass a table with these columns, or with none",

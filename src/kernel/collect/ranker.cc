@@ -81,6 +81,7 @@ inline Ranker::Verdict Ranker::Admit(uint32_t query, Scored scored) {
   }
   if (top_k_.PrefersTwin(query, scored.row) || !top_k_.gate().Admits(query, scored.row, scored.uncapped))
     return kRuledOut;
+  if (top_k_.search().stood_for) scored.row = top_k_.search().stood_for(query, scored.row);
   Append(query, scored);
   return kAdmitted;
 }

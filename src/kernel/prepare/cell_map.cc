@@ -47,7 +47,7 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
   by_list_ = GroupByKey(base.rows(), std::max(input.lists, 1U), pool, [&](size_t row, const auto& emit) {
     const uint32_t list = listed ? input.list_of_row[row] : 0;
     Require(!listed || list < input.lists, "lists below their count");
-    emit(list, row);
+    if (input.is_hidden.empty() || input.is_hidden[row] == 0) emit(list, row);
   });
 
   const size_t stride = StrideOf(base.dims(), preparation.sieve);
@@ -114,7 +114,7 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
     long_rows += rows;
     long_squares += rows * rows;
   }
-  if (long_rows * 2 <= base.rows()) return {};
+  if (long_rows * 2 <= static_cast<double>(by_list_.values.size())) return {};
 
   const auto leaves = static_cast<uint32_t>(long_squares / long_rows / std::min(LongList(), kLeafRows));
   const Sample sample = base.Draw(SampleRows(leaves, refine));

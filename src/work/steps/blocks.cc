@@ -143,8 +143,8 @@ WrittenPart WriteSlice(const Work& work, const Task& task, const Block& block, c
   const Plan& plan = work.plan();
   const auto schema = ResultSchema(plan);
   return WritePart(work.store(), plan, std::format("{:07}-{:016x}", task.index(), attempt),
-                   *ResultRows(plan.spec(), block, slice, carried, *schema), schema, kBaseIdColumn,
-                   &work.pool());
+                   *ResultRows(plan.spec(), block, slice, carried, *schema), schema,
+                   FixedColumns::Of(plan.spec()).base_id, &work.pool());
 }
 
 Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Findings& findings) {
@@ -174,7 +174,7 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const F
       }
     }
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
-    NoteCutOffs(plan.spec(), block, yield.receipt);
+    CountMatches(plan.spec(), block, yield.receipt);
     if (findings.probing) ClearDoubts(plan, *findings.probing, block, yield.receipt);
   }
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.

@@ -17,7 +17,7 @@ std::vector<Need> ShareOfIds(const TaskInPlan& task) {
 }
 
 Yield CheckIds(const TaskRun& task) {
-  RequireUniqueIds(task.work.store(), task.plan.queries(), *task.input());
+  RequireUniqueIds(task.work.store(), task.plan, *task.input());
   return {};
 }
 

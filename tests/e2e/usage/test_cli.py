@@ -76,7 +76,7 @@ def test_every_command_has_help_and_every_option_is_in_the_reference(nearjoin, p
     reference = (pytestconfig.rootpath / "docs/reference.md").read_text()
     listing = nearjoin.run("--help").stdout.partition("SUBCOMMANDS:")[2]
     commands = [[name] for name in re.findall(r"^  (\w+)", listing, re.MULTILINE)]
-    assert len(commands) == 17
+    assert len(commands) == 18
     for command in [*commands, ["cluster", "up"], ["cluster", "down"]]:
         for option in re.findall(r"--[a-z][a-z-]+", nearjoin.run(*command, "--help").stdout):
             assert re.search(rf"{option}\b", reference), f"{option} of {command}"

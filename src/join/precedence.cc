@@ -1,0 +1,73 @@
+#include "join/precedence.h"
+
+#include <format>
+
+#include "base/choices.h"
+#include "table/file/types.h"
+
+namespace nearjoin {
+namespace {
+
+std::shared_ptr<arrow::Array> OrderKeys(const JobSpec& spec, const Batch& preferred,
+                                        const std::shared_ptr<arrow::Array>& ids) {
+  if (spec.dedup().prefer().empty()) return ids;
+  std::vector<SortKey> keys;
+  for (int column = 0; const Dedup::Preference& preference : spec.dedup().prefer())
+    keys.push_back({preferred->column(column++), preference.descending()});
+  keys.push_back({ids});
+  return InOneColumn(keys);
+}
+
+}  // namespace
+
+void RequireOrder(const arrow::Field& column) {
+  const arrow::Type::type type = table::HeldType(column.type())->id();
+  if (arrow::is_base_binary_like(type) || (arrow::is_fixed_width(type) && !arrow::is_interval(type))) return;
+  throw Error(
+      ErrorKind::kUsage,
+      std::format("--prefer column '{}' is {}, which has no order", column.name(), column.type()->ToString()),
+      "name numbers, text, bytes, booleans, dates or times; a field of a struct is written a.b");
+}
+
+Precedence::Precedence(const JobSpec& spec, const Batch& preferred, const std::shared_ptr<arrow::Array>& ids,
+                       std::span<const KeyNumbers> differ_keys, ShardInput& input, Pool& pool)
+    : order_(OrderKeys(spec, preferred, ids)),
+      differ_keys_(differ_keys),
+      copies_(input, order_.ranks(), differ_keys, pool) {
+  input.ranks = {copies_.earliest_ranks()};
+  input.is_hidden = copies_.is_hidden();
+}
+
+Hits Precedence::FindEarlier(const JobSpec& spec, const Shard& shard, const Batch& queries, Search search,
+                             Pool& pool) const {
+  const Columns columns = Columns::OfTile(spec);
+  std::vector<RankRange> earlier;
+  earlier.reserve(queries->num_rows());
+  for (const SortedColumn::Borders& borders :
+       order_.Locate(OrderKeys(spec, columns.of_condition.Of(queries), queries->column(Rows::kId))))
+    earlier.push_back({0, borders[table::kEqual]});
+  const PairTest test{PairTest::kRank};
+  search.condition = {&test, {earlier.data(), 1}};
+  if (copies_.empty()) return shard.Find(search, pool);
+
+  NoteShortcut("groups of copies");
+  std::vector<std::vector<uint32_t>> keys;
+  for (int column = columns.differ_keys.first; const KeyNumbers& numbers : differ_keys_)
+    keys.push_back(numbers.OfQueries(*queries, {column++, 1}));
+  search.stood_for = [&](uint32_t query, uint32_t row) {
+    return copies_.Has(row) ? copies_.FirstFor({earlier[query].count, keys, query}, row) : row;
+  };
+  if (search.excluded) {
+    search.excluded = [&, of_one_row = search.excluded](uint32_t query, uint32_t row) {
+      return copies_.Has(row) ? search.stood_for(query, row) == CopyGroups::kNone : of_one_row(query, row);
+    };
+  }
+  return shard.Find(search, pool);
+}
+
+Hits Precedence::AsMet(Hits hits) const {
+  for (uint32_t& row : hits.rows) row = copies_.Has(row) ? copies_.LeaderOf(row) : row;
+  return hits;
+}
+
+}  // namespace nearjoin
