@@ -217,17 +217,17 @@ Ragged<double> PrioritiesOf(const Ragged<Rating>& ratings) {
 }
 
 // `rule` with the weight that reaches the recall most cheaply in one round, and one limit for all queries.
-ProbeRule WithBestWeight(const Lists& lists, Metric metric, const Matches& sample, double recall,
+ProbeRule WithBestWeight(PackedLists packed, Metric metric, const Matches& sample, double recall,
                          const ProbeRule& rule, Pool& pool) {
   ProbeRule best;
   double least_share = kNever;
   // One at a time, since the plan has memory for one router.
   for (const double weight : kSpreadWeights) {
-    const Router router(lists, metric, weight);
+    const Router router(packed, metric, weight);
     const Ragged<double> priorities = PrioritiesOf(sample.Rate(router, rule, pool));
     ProbeRule tried = rule;
     tried.set_spread_weight(weight);
-    tried.mutable_limits()->resize(lists.spreads_size(),
+    tried.mutable_limits()->resize(packed.lists.spreads_size(),
                                    LimitFor(priorities, CountUpTo(priorities.size()), recall));
     const double share = Trial(router, sample, tried, pool).share;
     if (share >= least_share) continue;
@@ -337,8 +337,9 @@ size_t Truth::CountMatched() const {
                                [&](uint32_t query) { return !lists[query].empty(); });
 }
 
-ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
+ProbeRule Calibrate(PackedLists packed, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
+  const Lists& lists = packed.lists;
   const bool spill = truth.twin_lists.size() > 0;
   // What probing must reach for a group, beside the sieve's losses.
   const double probed_recall = recall + (spill                      ? -kSpilledGroupShare
@@ -348,9 +349,9 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
   rule =
-      WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
+      WithBestWeight(packed, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
                      recall, rule, pool);
-  const Router router(lists, metric, rule.spread_weight());
+  const Router router(packed, metric, rule.spread_weight());
   rule.set_reach(std::numeric_limits<double>::min());  // Any reach makes the first round note its outlooks.
   const Trial first(router, sample, rule, pool);
   rule.set_reach(ReachFor(sample, first, metric, recall));
@@ -394,9 +395,9 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
   return rule;
 }
 
-Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
+Quality Evaluate(PackedLists packed, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
   const Matches sample(truth, metric, CountUpTo(truth.lists.size()));
-  const Router router(lists, metric, rule.spread_weight());
+  const Router router(packed, metric, rule.spread_weight());
   Trial trial(router, sample, rule, pool);
   std::vector<double>& recalls = trial.recalls;
   recalls.insert(recalls.end(), truth.exact_queries, 1);

@@ -45,9 +45,9 @@ struct Quality {
 
 // Returns `rule` with the spread weight, limits, reach and margin that reach `recall` most cheaply for
 // queries like these. At least FewestToVouch of them have a match.
-ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
+ProbeRule Calibrate(PackedLists packed, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool);
 
-Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool);
+Quality Evaluate(PackedLists packed, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool);
 
 }  // namespace nearjoin::ivf

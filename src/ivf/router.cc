@@ -63,20 +63,20 @@ struct Router::View {
   double ExcessOf(uint32_t list) const { return ranking.ExcessOf(list) * cost_step; }
 };
 
-Router::Router(const Lists& lists, Metric metric, double spread_weight)
-    : lists_(lists),
+Router::Router(PackedLists packed, Metric metric, double spread_weight)
+    : lists_(packed.lists),
       metric_(metric),
       spread_weight_(spread_weight),
-      centroids_(CentroidsOf(lists.tree())),
-      codebook_({centroids_, CountUpTo(centroids_.rows)}),
+      centroids_(CentroidsOf(lists_.tree())),
+      codebook_(packed.seeker != nullptr ? packed.seeker->leaves() : kmeans::Codebook({centroids_, CountUpTo(centroids_.rows)})),
       query_frame_(codebook_.frame),
-      mean_spread_(std::accumulate(lists.spreads().begin(), lists.spreads().end(), 0.0) /
-                   lists.spreads_size()) {
+      mean_spread_(std::accumulate(lists_.spreads().begin(), lists_.spreads().end(), 0.0) /
+                   lists_.spreads_size()) {
   const double scale = codebook_.frame.scale;
-  const double tightest = std::ranges::min(lists.spreads());
+  const double tightest = std::ranges::min(lists_.spreads());
   const std::span<int32_t> biases = codebook_.panel.biases();
   for (size_t list = 0; list < biases.size(); ++list) {
-    const double spread = lists.spreads(list);
+    const double spread = lists_.spreads(list);
     if (metric == Metric::kDot) {
       const double bonus =
           spread_weight * (std::sqrt(spread) - std::sqrt(tightest)) * scale * kDirectionLength;
@@ -91,9 +91,9 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
   // Under dot, a long centroid can be the best wherever it lies, so there is no shortcut.
   if (metric != Metric::kDot) {
-    rough_.emplace(codebook_.panel);
-    if (!lists.tree().nodes().empty() && PaysInMethod("circles", centroids_.rows >= kFewestListsForCircles))
-      circles_.emplace(lists.tree(), codebook_);
+    packed.seeker != nullptr ? rough_.emplace(codebook_.panel, packed.seeker->rough_leaves()) : rough_.emplace(codebook_.panel);
+    if (!lists_.tree().nodes().empty() && PaysInMethod("circles", centroids_.rows >= kFewestListsForCircles))
+      circles_.emplace(lists_.tree(), codebook_);
     return;
   }
   // Moving the origin adds the same to all of a query's products.

@@ -26,7 +26,7 @@
 #include "ivf/outlook.h"
 #include "ivf/ranking.h"
 #include "kernel/metric.h"
-#include "kmeans/codebook.h"
+#include "kmeans/shortlister.h"
 
 namespace nearjoin::ivf {
 
@@ -56,10 +56,18 @@ struct Rating {
   double excess = 0;
 };
 
+// Lists, and perhaps the seeker of their tree. Routers then share its packed centroids.
+struct PackedLists {
+  PackedLists(const Lists& lists, const kmeans::Shortlister* seeker = nullptr) : lists(lists), seeker(seeker) {}
+
+  const Lists& lists;
+  const kmeans::Shortlister* seeker;
+};
+
 class Router {
  public:
-  // `lists` outlives the router.
-  Router(const Lists& lists, Metric metric, double spread_weight);
+  // The lists outlive the router.
+  Router(PackedLists packed, Metric metric, double spread_weight);
 
   const Lists& lists() const { return lists_; }
   bool has_circles() const { return circles_.has_value(); }

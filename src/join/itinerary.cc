@@ -347,7 +347,7 @@ class Sampled final : public Itinerary {
       if (!IsHeldOut(journey.plan, keys[query])) calibrating.push_back(query);
     }
     const Ragged<uint32_t> probes =
-        ivf::Router(stored.lists(), MetricOf(spec), /*spread_weight=*/0)
+        ivf::Router(journey.findings.packed_lists(), MetricOf(spec), /*spread_weight=*/0)
             .Surround(journey.queries.vectors(), calibrating, RowsToMeet(spec, stored),
                       ExpectedMatches(journey.plan.base()), pool,
                       journey.findings.spiller ? ivf::SpilledBreadthFor(spec.recall()) : 1);

@@ -142,14 +142,14 @@ std::optional<ProbeRule> RuleFor(const Plan& plan, const Findings& findings, con
   rule.set_nprobe(spec.nprobe());
   if (spec.nprobe() > 0) return rule;
   if (truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return std::nullopt;
-  return ivf::Calibrate(findings.lists(), MetricOf(spec), truth, spec.recall(), rule, pool);
+  return ivf::Calibrate(findings.packed_lists(), MetricOf(spec), truth, spec.recall(), rule, pool);
 }
 
 ivf::Quality QualityOf(const Plan& plan, const Findings& findings, ivf::Truth truth, const ProbeRule& rule,
                        Pool& pool) {
   if (truth.rows.size() + truth.exact_queries == 0) return {};
   truth.own_lists = OwnLists(plan, truth.queries, findings, pool);
-  return ivf::Evaluate(findings.lists(), MetricOf(plan.spec()), truth, rule, pool);
+  return ivf::Evaluate(findings.packed_lists(), MetricOf(plan.spec()), truth, rule, pool);
 }
 
 // A sample of the whole base vouches for its rule, unless that is refuted. A quarter's must be confirmed.

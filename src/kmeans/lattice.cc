@@ -431,11 +431,13 @@ void Points::Products(const int16_t* other, std::span<const uint32_t> some, int3
 Panel::Panel(const Points& centres)
     : size_(centres.size()),
       dims_(centres.dims),
-      values_(RoundUp(size_, kGroup) * centres.stride),
+      stride_(centres.stride),
       biases_(RoundUp(size_, kGroup)) {
+  const auto all = std::make_shared<hwy::AlignedVector<int16_t>>(padded_size() * stride_);
+  values_ = {all, all->data()};
   for (size_t centre = 0; centre < size_; ++centre) {
     const size_t within = centre % kGroup;
-    int16_t* packed = &values_[(centre - within) * centres.stride + 2 * within];
+    int16_t* packed = &(*all)[(centre - within) * stride_ + 2 * within];
     const int16_t* values = centres[centre];
     for (size_t dim = 0; dim < centres.stride; dim += 2) {
       std::copy_n(values + dim, 2, packed + dim * kGroup);
@@ -450,7 +452,7 @@ Panel::Panel(const Points& centres)
 
 void Panel::Unpack(size_t centre, int16_t* values) const {
   const size_t within = centre % kGroup;
-  const int16_t* packed = &values_[(centre - within) * (values_.size() / padded_size()) + 2 * within];
+  const int16_t* packed = &values_[(centre - within) * stride_ + 2 * within];
   for (size_t dim = 0; dim < dims_; dim += 2) std::copy_n(packed + dim * kGroup, 2, values + dim);
 }
 
@@ -461,14 +463,14 @@ double Panel::DistanceOf(double cost, const Points& points, size_t point) const 
 
 void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
   const size_t width = padded_size();
-  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), std::span(biases_).first(width), points, first, count,
+  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.get(), std::span(biases_).first(width), points, first, count,
                                    costs);
   for (size_t i = 0; i < count; ++i) Finish(points.halvings[first + i], 0, width, costs + i * width);
 }
 
 void Panel::GroupCosts(const Points& points, std::span<const uint32_t> some, size_t group,
                        int32_t* costs) const {
-  HWY_DYNAMIC_DISPATCH(CostsOfGroup)(values_.data(), biases_, points, some, group, costs);
+  HWY_DYNAMIC_DISPATCH(CostsOfGroup)(values_.get(), biases_, points, some, group, costs);
   for (const uint32_t point : some)
     Finish(points.halvings[point], group * kGroup, (group + 1) * kGroup, costs + point * kGroup);
 }

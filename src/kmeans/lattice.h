@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -69,7 +70,7 @@ void Place(const PickedRows& rows, const Frame& frame, Points& points, size_t fi
 // Writes the rows as they count, normalised or not, one after another.
 void Widen(const PickedRows& rows, std::span<double> out);
 
-// Centres packed to be multiplied with many points.
+// Centres packed to be multiplied with many points. Copies share the values, and have biases of their own.
 class Panel {
  public:
   static constexpr size_t kGroup = 32;
@@ -124,7 +125,8 @@ class Panel {
 
   size_t size_ = 0;
   uint32_t dims_ = 0;
-  hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
+  size_t stride_ = 0;
+  std::shared_ptr<const int16_t[]> values_;  // By group, pair of dimensions, centre.
   hwy::AlignedVector<int32_t> biases_;
   std::vector<double> stretches_;            // Empty if no centre was halved.
   static constexpr int kMostHalvings = 200;  // A stretch's fourth power stays finite.

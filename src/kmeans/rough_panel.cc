@@ -332,23 +332,24 @@ std::vector<Visit> RoughPoints::ToAll(const Panel& panel) const {
   return visits;
 }
 
-RoughPanel::RoughPanel(const Panel& fine) : fine_(fine) {
-  if (Suits(fine.size(), fine.dims()) && !fine.HasStretches())
-    centres_ = HWY_DYNAMIC_DISPATCH(RoundCentres)(fine);
-}
+RoughPanel::RoughPanel(const Panel& fine)
+    : fine_(fine),
+      centres_(std::make_shared<const Bytes>(Suits(fine.size(), fine.dims()) && !fine.HasStretches()
+                                                 ? HWY_DYNAMIC_DISPATCH(RoundCentres)(fine)
+                                                 : Bytes())) {}
 
 void RoughPanel::Costs(RoughPoints& points, std::span<const Visit> visits, int32_t* costs) const {
-  HWY_DYNAMIC_DISPATCH(WriteCosts)(fine_, centres_, points, visits, costs);
+  HWY_DYNAMIC_DISPATCH(WriteCosts)(fine_, *centres_, points, visits, costs);
 }
 
 void RoughPanel::FindFinalists(RoughPoints& points, std::span<const Visit> visits,
                                std::span<Finalists> finalists) const {
-  HWY_DYNAMIC_DISPATCH(AdmitCosts)(fine_, centres_, points, visits, finalists);
+  HWY_DYNAMIC_DISPATCH(AdmitCosts)(fine_, *centres_, points, visits, finalists);
 }
 
 void RoughPanel::Collect(RoughPoints& points, std::span<const Visit> visits, std::span<const int32_t> highest,
                          std::span<std::vector<int64_t>> keys) const {
-  HWY_DYNAMIC_DISPATCH(CollectCosts)(fine_, centres_, points, visits, highest, keys);
+  HWY_DYNAMIC_DISPATCH(CollectCosts)(fine_, *centres_, points, visits, highest, keys);
 }
 
 }  // namespace nearjoin::kmeans

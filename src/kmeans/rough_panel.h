@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -66,6 +67,8 @@ class RoughPanel {
  public:
   // `fine` outlives this, and its costs grow with the distance. It does all the work where bytes do not pay.
   explicit RoughPanel(const Panel& fine);
+  // Shares the bytes of a panel with the same centres.
+  RoughPanel(const Panel& fine, const RoughPanel& like) : fine_(fine), centres_(like.centres_) {}
   RoughPanel(const RoughPanel&) = delete;
 
   static bool Suits(size_t centres, uint32_t dims) { return centres >= 256 && dims >= 128; }
@@ -84,7 +87,7 @@ class RoughPanel {
 
  private:
   const Panel& fine_;
-  Bytes centres_;  // By group, four dimensions, centre.
+  std::shared_ptr<const Bytes> centres_;  // By group, four dimensions, centre.
 };
 
 }  // namespace nearjoin::kmeans

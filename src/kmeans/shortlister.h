@@ -29,6 +29,7 @@ class Shortlister {
   explicit Shortlister(const StoredTree& tree);
 
   const Codebook& leaves() const { return codebook_; }
+  const RoughPanel& rough_leaves() const { return rough_; }
   size_t levels_of_zones() const { return levels_.size(); }
 
   // Calls take(index, shortlist) for each of the rows.

@@ -71,6 +71,9 @@ class CentroidTree {
   // One for each leaf, in float64 unless the tree was narrowed.
   Matrix centroids() const { return CentroidsOf(*stored_); }
 
+  // Null unless the leaves are sought.
+  const kmeans::Shortlister* seeker() const { return seeker_.get(); }
+
   // Writes the leaf of each row, which it seeks or descends to. Equal rows get the same leaf.
   void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
 

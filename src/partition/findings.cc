@@ -34,13 +34,13 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
       more.spiller = std::make_shared<const ivf::Spiller>(lists);
     if (RoutesAhead(plan) && lists.spreads_size() > 1)
-      more.likely_router = std::make_shared<const ivf::Router>(lists, MetricOf(plan.spec()), 0);
+      more.likely_router = std::make_shared<const ivf::Router>(more.packed_lists(), MetricOf(plan.spec()), 0);
   } else if (kind == Step::SHARE_SAMPLE) {
     more.sample = UnsealBatch(std::string(BytesIn(*found)), /*identity=*/0);
   } else if (kind == Step::CALIBRATE) {
     more.probing = std::make_shared<const Probing>(Parse<Probing>(found));
     if (more.probing->has_rule()) {
-      more.router = std::make_shared<const ivf::Router>(lists(), MetricOf(plan.spec()),
+      more.router = std::make_shared<const ivf::Router>(packed_lists(), MetricOf(plan.spec()),
                                                         more.probing->rule().spread_weight());
     }
   } else if (kind == Step::DEAL_EARLY) {

@@ -32,6 +32,7 @@ struct Findings {
   std::shared_ptr<const ivf::Router> router;  // Null if every query meets every row.
 
   const Lists& lists() const { return trained->stored().lists(); }
+  ivf::PackedLists packed_lists() const { return {lists(), tree ? tree->seeker() : nullptr}; }
 
   // Returns these findings with one more. They must be added in the order of their steps.
   Findings With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const;

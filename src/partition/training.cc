@@ -86,12 +86,12 @@ uint64_t BytesToKeepLists(const Matrix& base, uint32_t lists, ivf::Effort effort
   const uint64_t lattice = uint64_t{lists} * base.dims * sizeof(int16_t);
   const uint64_t sample = ivf::TrainingRows(lists, effort, base.rows, base.row_bytes()) * base.row_bytes();
   const uint64_t as_sent = BranchesFor(lists, sample) > 0 ? lattice * 3 / 4 : centroids;
-  // A router and a seeker each have every leaf on one lattice. Rows that descend have packed nodes instead.
+  // The routers share every leaf on one lattice with the seeker. Rows that descend have packed nodes besides.
   const uint64_t panels =
       lattice + (kmeans::RoughPanel::Suits(lists, base.dims) ? lists * RoundUp(base.dims, 64) : 0);
-  const uint64_t packed = std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet));
+  const uint64_t packed = effort.choices == CentroidTree::kSeek ? 0 : std::max(panels, std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet)));
   const uint64_t costs = lists * sizeof(int32_t) * ivf::RowsRankedTogether(lists) * fleet.threads();
-  return as_sent + centroids + centroids / kLeavesPerNode + panels + std::max(packed, panels) + costs;
+  return as_sent + centroids + centroids / kLeavesPerNode + panels + packed + costs;
 }
 
 }  // namespace nearjoin

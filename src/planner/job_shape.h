@@ -49,6 +49,7 @@ struct JobShape {
   uint64_t enlarged_sample = 0;  // If matches are rare. No task holds all of it.
   bool has_index = false;
   bool reads_runs = false;  // Holders read their stripes from an index, so no reader keeps any of the base.
+  bool seeks = false;  // Rows find their lists through zones.
   bool may_sieve = false;
   bool may_spill = false;
   bool has_separate_leader = false;  // It runs in no worker's process.

@@ -192,6 +192,7 @@ JobShape ShapeOf(const Plan& plan) {
       .sampled_queries = lists > 0 ? MostSampledQueries(plan, UsualSampleSize(plan)) : 0,
       .enlarged_sample = MostSampledQueries(plan, plan.approx().amendment().sampled_queries()),
       .has_index = plan.approx().has_index(),
+      .seeks = Seeks(plan),
       .may_sieve = MaySieve(plan),
       .may_spill = MaySpill(plan),
       .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),

@@ -203,7 +203,8 @@ struct Placer : MemoryBudget {
 
   uint64_t ListBytes(const Layout& layout) const {
     const uint32_t lists = shape.lists + layout.arranging_lists();
-    const ivf::Effort effort = shape.has_index ? ivf::kIndexEffort : ivf::kJoinEffort;
+    // A spiller packs the centroids once more, as a descent does.
+    const ivf::Effort effort = shape.has_index ? ivf::kIndexEffort : shape.seeks && !shape.may_spill ? ivf::kSeekingEffort : ivf::kJoinEffort;
     return lists * kBytesPerList +
            (shape.lists_are_keys() ? 0 : BytesToKeepLists(base, lists, effort, fleet));
   }
