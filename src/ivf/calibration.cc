@@ -348,9 +348,9 @@ ProbeRule Calibrate(PackedLists packed, Metric metric, const Truth& truth, doubl
                                             (1 - recall);
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
-  rule =
-      WithBestWeight(packed, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
-                     recall, rule, pool);
+  rule = WithBestWeight(packed, metric,
+                        Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)), recall,
+                        rule, pool);
   const Router router(packed, metric, rule.spread_weight());
   rule.set_reach(std::numeric_limits<double>::min());  // Any reach makes the first round note its outlooks.
   const Trial first(router, sample, rule, pool);

@@ -68,7 +68,8 @@ Router::Router(PackedLists packed, Metric metric, double spread_weight)
       metric_(metric),
       spread_weight_(spread_weight),
       centroids_(CentroidsOf(lists_.tree())),
-      codebook_(packed.seeker != nullptr ? packed.seeker->leaves() : kmeans::Codebook({centroids_, CountUpTo(centroids_.rows)})),
+      codebook_(packed.seeker != nullptr ? packed.seeker->leaves()
+                                         : kmeans::Codebook({centroids_, CountUpTo(centroids_.rows)})),
       query_frame_(codebook_.frame),
       mean_spread_(std::accumulate(lists_.spreads().begin(), lists_.spreads().end(), 0.0) /
                    lists_.spreads_size()) {
@@ -91,7 +92,8 @@ Router::Router(PackedLists packed, Metric metric, double spread_weight)
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
   // Under dot, a long centroid can be the best wherever it lies, so there is no shortcut.
   if (metric != Metric::kDot) {
-    packed.seeker != nullptr ? rough_.emplace(codebook_.panel, packed.seeker->rough_leaves()) : rough_.emplace(codebook_.panel);
+    packed.seeker != nullptr ? rough_.emplace(codebook_.panel, packed.seeker->rough_leaves())
+                             : rough_.emplace(codebook_.panel);
     if (!lists_.tree().nodes().empty() && PaysInMethod("circles", centroids_.rows >= kFewestListsForCircles))
       circles_.emplace(lists_.tree(), codebook_);
     return;

@@ -58,7 +58,8 @@ struct Rating {
 
 // Lists, and perhaps the seeker of their tree. Routers then share its packed centroids.
 struct PackedLists {
-  PackedLists(const Lists& lists, const kmeans::Shortlister* seeker = nullptr) : lists(lists), seeker(seeker) {}
+  PackedLists(const Lists& lists, const kmeans::Shortlister* seeker = nullptr)
+      : lists(lists), seeker(seeker) {}
 
   const Lists& lists;
   const kmeans::Shortlister* seeker;

@@ -20,10 +20,12 @@ std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties);
 PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members);
 Party UnpackParty(const PackedParty& packed);
 
+// With more scratch than this, an inbox would run out of memory first.
+inline uint64_t MostInboxBytes(uint64_t worker_bytes) { return 3 * worker_bytes; }
 // What an inbox with so much scratch may take of a worker's memory: for queries that are yet to be written,
 // and for the probes and floors of all.
 inline uint64_t MemoryOfInbox(uint64_t scratch_bytes, uint64_t worker_bytes) {
-  return std::min(48 * kMiB + scratch_bytes / 32, worker_bytes / 16);
+  return std::min(48 * kMiB, worker_bytes / 16) + std::min(scratch_bytes, MostInboxBytes(worker_bytes)) / 32;
 }
 
 // One search for several tiles of one job. Their queries probe.

@@ -429,10 +429,7 @@ void Points::Products(const int16_t* other, std::span<const uint32_t> some, int3
 }
 
 Panel::Panel(const Points& centres)
-    : size_(centres.size()),
-      dims_(centres.dims),
-      stride_(centres.stride),
-      biases_(RoundUp(size_, kGroup)) {
+    : size_(centres.size()), dims_(centres.dims), stride_(centres.stride), biases_(RoundUp(size_, kGroup)) {
   const auto all = std::make_shared<hwy::AlignedVector<int16_t>>(padded_size() * stride_);
   values_ = {all, all->data()};
   for (size_t centre = 0; centre < size_; ++centre) {

@@ -89,7 +89,10 @@ uint64_t BytesToKeepLists(const Matrix& base, uint32_t lists, ivf::Effort effort
   // The routers share every leaf on one lattice with the seeker. Rows that descend have packed nodes besides.
   const uint64_t panels =
       lattice + (kmeans::RoughPanel::Suits(lists, base.dims) ? lists * RoundUp(base.dims, 64) : 0);
-  const uint64_t packed = effort.choices == CentroidTree::kSeek ? 0 : std::max(panels, std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet)));
+  const uint64_t packed =
+      effort.choices == CentroidTree::kSeek
+          ? 0
+          : std::max(panels, std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet)));
   const uint64_t costs = lists * sizeof(int32_t) * ivf::RowsRankedTogether(lists) * fleet.threads();
   return as_sent + centroids + centroids / kLeavesPerNode + panels + packed + costs;
 }

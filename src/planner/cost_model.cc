@@ -85,9 +85,9 @@ constexpr uint32_t kFewestWorkersToThin = 32;
 constexpr double kStopsWithCodes = 3;
 constexpr double kStopsWithoutCodes = 5;
 constexpr double kSieveCodePerValue = 1.4e-9;
-constexpr double kOpenShares = 4.0 / 3;  // Some workers own more blocks than others, or those of lost ones.
-constexpr double kRegionsOfHolder = 2;   // A query goes to it once, and most of its stripes are neighbours.
+constexpr double kRegionsOfHolder = 2;  // A query goes to it once, and most of its stripes are neighbours.
 constexpr double kOpenStep = 0.8;
+constexpr double kInboxSlack = 1.25;  // Some holders get more visits than others.
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
@@ -120,10 +120,10 @@ class Model {
     if (!best.swept || (has_one_pass && !best.other->layout.values_on_scratch())) return best.other;
     Prediction swept = WithElevator(*best.swept);
     // With few queries, most single values come from spare copies.
-    const bool pays =
-        has_one_pass ? StopSeconds(swept.layout, WorkersOf(swept.layout)) < FetchSeconds(best.other->layout)
-                     : !best.other || Regret(swept) < Regret(*best.other);
     if (!best.other) return swept;
+    const bool pays = Regret(swept) < Regret(*best.other) ||
+                      (has_one_pass &&
+                       StopSeconds(swept.layout, WorkersOf(swept.layout)) < FetchSeconds(best.other->layout));
     return PaysInPlan("elevator", pays && TakesAsUnevenBlocks(memory_, swept.layout, best.other->layout))
                ? swept
                : best.other;
@@ -174,13 +174,22 @@ class Model {
     return layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
   }
 
+  // What the inboxes decline is offered a few tiles at a time. With many stripes, each few would take a stop.
+  uint64_t MostOpenQueries(const Layout& layout) const {
+    if (WorkersOf(layout) == 1 || layout.stripes() <= kTilesInFlight) return UINT64_MAX;
+    const double fitting = layout.inbox_bytes() / (Visits(layout) * shape_.query_bytes());
+    // A second wave costs more than the few tiles that the busiest holders would decline.
+    return fitting * WorkersOf(layout) >= shape_.queries ? fitting : fitting / kInboxSlack;
+  }
+
   // The tables give way to the blocks.
   std::optional<Layout> FitElevator(const Arrangement& arrangement, uint64_t open_queries) const {
     MemoryBudget for_tables = memory_;
     for (uint64_t lent = 0;;) {
       auto placed = PlaceTables(for_tables, arrangement);
       if (!placed || !SizeBlocks(*placed, arrangement.workers)) return std::nullopt;
-      const uint64_t needed = OpenMore(memory_, open_queries, *placed) + RecordBytes(memory_, *placed);
+      const uint64_t needed = OpenMore(memory_, std::min(open_queries, MostOpenQueries(*placed)), *placed) +
+                              RecordBytes(memory_, *placed);
       if (needed <= lent) return placed;
       if (needed >= memory_.holding_bytes) return std::nullopt;
       lent = needed;
@@ -282,12 +291,7 @@ class Model {
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
-    return RegionsProbed(AllStripes(layout));
-  }
-
-  // The more lists a region has, the more of a query's probes stay inside it.
-  double RegionsProbed(double regions) const {
-    return std::min(regions, 1 + (shape_.probes - 1) / std::sqrt(std::max(1.0, shape_.lists / regions)));
+    return shape_.RegionsProbed(AllStripes(layout));
   }
 
   double TilesOfBlock(const Layout& layout) const {
@@ -308,7 +312,7 @@ class Model {
     const double holders =
         layout.has_elevator()
             ? std::min<double>(workers,
-                               RegionsProbed(std::min(AllStripes(layout), kRegionsOfHolder * workers)))
+                               shape_.RegionsProbed(std::min(AllStripes(layout), kRegionsOfHolder * workers)))
         : Visits(layout) < AllStripes(layout) ? Visits(layout)
         : layout.copies() == 1                ? layout.passes() * workers
                                               : Visits(layout) * 2 / 3;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 namespace nearjoin {
@@ -49,7 +50,7 @@ struct JobShape {
   uint64_t enlarged_sample = 0;  // If matches are rare. No task holds all of it.
   bool has_index = false;
   bool reads_runs = false;  // Holders read their stripes from an index, so no reader keeps any of the base.
-  bool seeks = false;  // Rows find their lists through zones.
+  bool seeks = false;       // Rows find their lists through zones.
   bool may_sieve = false;
   bool may_spill = false;
   bool has_separate_leader = false;  // It runs in no worker's process.
@@ -87,6 +88,10 @@ struct JobShape {
   }
   // Of the base that one query meets.
   double share() const { return lists > 0 ? probes / lists : 1; }
+  // Of so many runs of lists. The more lists a run has, the more of a query's probes stay inside it.
+  double RegionsProbed(double regions) const {
+    return std::min(regions, 1 + (probes - 1) / std::sqrt(std::max(1.0, lists / regions)));
+  }
   uint64_t neighbours() const { return std::clamp<uint64_t>(base_rows, 1, std::max(k, 1U)); }
 };
 

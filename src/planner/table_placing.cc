@@ -68,8 +68,8 @@ constexpr double kPairsWorthATask = 1 << 18;
 constexpr double kLargestPiecedStripe = 4.0 / 3;
 constexpr double kUsualErrorOfSample = 8.0 / 7;
 constexpr uint64_t kMostSharesHeld = 3;
-// An inbox has room for each of a worker's queries so many times, since some holders are far busier than
-// most.
+// An inbox has room for each of a worker's queries at least so many times, since some holders are far busier
+// than most.
 constexpr uint32_t kInboxCopies = 20;
 constexpr uint64_t kMostQueriesParkedInMemory = 1 << 17;  // Of one owner.
 
@@ -204,7 +204,9 @@ struct Placer : MemoryBudget {
   uint64_t ListBytes(const Layout& layout) const {
     const uint32_t lists = shape.lists + layout.arranging_lists();
     // A spiller packs the centroids once more, as a descent does.
-    const ivf::Effort effort = shape.has_index ? ivf::kIndexEffort : shape.seeks && !shape.may_spill ? ivf::kSeekingEffort : ivf::kJoinEffort;
+    const ivf::Effort effort = shape.has_index                   ? ivf::kIndexEffort
+                               : shape.seeks && !shape.may_spill ? ivf::kSeekingEffort
+                                                                 : ivf::kJoinEffort;
     return lists * kBytesPerList +
            (shape.lists_are_keys() ? 0 : BytesToKeepLists(base, lists, effort, fleet));
   }
@@ -269,10 +271,12 @@ struct Placer : MemoryBudget {
 
   uint64_t WantedInboxBytes(const Layout& layout, uint32_t workers) const {
     const uint64_t share = DivideUp(shape.queries, workers);
+    const double visits =
+        std::max<double>(kInboxCopies, std::ceil(kOpenShares * shape.RegionsProbed(layout.stripes())));
     // On scratch a query is kept once for each stripe that it visits, and in memory once for the holder.
     const uint64_t queries =
         layout.has_elevator()
-            ? share * std::min(layout.stripes(), kInboxCopies) * (workers - 1) / workers
+            ? share * std::min<uint64_t>(layout.stripes(), visits) * (workers - 1) / workers
             : std::min(share, kMostQueriesParkedInMemory) * std::min(workers - 1, kInboxCopies);
     return RoundUp(queries * shape.query_bytes(), kMiB);
   }
@@ -418,8 +422,12 @@ struct Placer : MemoryBudget {
     if (workers > 1 && layout.exchanges_base() && (layout.has_elevator() || HasEvenBlocks(shape))) {
       const Room spare = SpareRoom(layout, workers);
       const uint64_t wanted = WantedInboxBytes(layout, workers);
-      layout.set_inbox_bytes(
-          std::min(wanted, std::bit_floor((layout.has_elevator() ? spare.scratch : spare.memory) / 2)));
+      const uint64_t room = layout.has_elevator()
+                                ? std::min(spare.scratch / 4 * 3, MostInboxBytes(fleet.memory_bytes()))
+                                : spare.memory / 2;
+      // Coarse steps keep the layout of a like fleet the same.
+      const uint64_t step = std::max<uint64_t>(1, std::bit_floor(room) / (layout.has_elevator() ? 8 : 1));
+      layout.set_inbox_bytes(std::min(wanted, room / step * step));
       layout.set_inbox_on_scratch(layout.has_elevator());
     }
     if (!layout.has_elevator()) return;

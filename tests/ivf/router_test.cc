@@ -55,6 +55,26 @@ class RouterTest : public testing::TestWithParam<Metric> {
   Lists lists_ = TrainOnAll(base_.matrix(), 150, 64, GetParam(), pool_);
 };
 
+TEST_P(RouterTest, SharingTheSeekersCentroidsChangesNeitherProbesNorOwnLists) {
+  constexpr uint32_t kDims = 11 * Vectors::kDims;  // Enough for bytes to pay.
+  const Vectors values = Blobs(11 * 6000, 1000, 0.7, 1, 1);
+  const Matrix rows{values.values.data(), 6000, kDims, true};
+  const Lists lists = TrainLists(rows, CountUpTo(rows.rows), 300, CentroidTree::kSeek, GetParam(), 0, pool_);
+  const CentroidTree tree(lists.tree(), pool_);
+  ASSERT_NE(tree.seeker(), nullptr);
+  std::vector<uint32_t> before(rows.rows), after(rows.rows);
+  tree.Assign(rows, before, pool_);
+  ProbeRule rule;
+  rule.mutable_limits()->resize(lists.spreads_size(), UsualLimit());
+  const auto probes_of = [&](PackedLists packed, double weight) {
+    return Router(packed, GetParam(), weight).Probe(rows.Slice(0, 200), rule, pool_).lists.values;
+  };
+  for (const double weight : {0.5, 0.0})
+    EXPECT_EQ(probes_of({lists, tree.seeker()}, weight), probes_of(lists, weight));
+  tree.Assign(rows, after, pool_);
+  EXPECT_EQ(after, before);
+}
+
 TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
   const Ragged<uint32_t> probes = Probe(WithLimit(1e300), 0);
   const double* centroids = lists_.tree().centres().data();

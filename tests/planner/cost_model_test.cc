@@ -115,6 +115,26 @@ TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
 }
 
+TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndOpensNoMoreThanItsInboxesTake) {
+  for (const double probes : {200, 370, 700}) {
+    for (const uint64_t mebibytes : {2900, 3050, 3200}) {
+      SCOPED_TRACE(std::format("{} probes, {} MiB", probes, mebibytes));
+      Fleet fleet = FleetOf(600, 1, mebibytes);
+      fleet.set_scratch_bytes(25'000 * kMiB);
+      JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
+      shape.lists = 127'808;
+      shape.probes = probes;
+      shape.seeks = true;
+      const Layout layout = Predict(shape, fleet, {}).layout;
+      ASSERT_TRUE(layout.has_elevator());
+      const double open =
+          (layout.blocks_per_worker() - 1.0) * layout.block_rows();  // The last is rounded up.
+      EXPECT_LE(open * shape.RegionsProbed(layout.stripes()) * shape.query_bytes(), layout.inbox_bytes());
+      EXPECT_GT(open, 40'000);
+    }
+  }
+}
+
 TEST(CostModel, TheFullJobLeavesRoomForBlocksWithManyExcludedPairs) {
   const Fleet fleet = FleetOf(600, 1, 3200);
   JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
