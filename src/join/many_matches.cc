@@ -51,8 +51,8 @@ Scored FindMatches(const Plan& plan, Step::Kind kind, const TileInput& tile,
   const size_t queries = tile.queries.size();
   if (plan.layout().usual_matches() == 0 || !tile.errors.empty() || queries == 0) return best(tile, sought);
   const uint64_t room = plan.bounds().span_candidates();
-  uint64_t k =
-      std::min(sought, std::clamp<uint64_t>(room / queries, 1, SizeOf("first k", 1, kLargestFirstK)));
+  const uint64_t largest = std::max<uint64_t>(kLargestFirstK, plan.layout().usual_matches());
+  uint64_t k = std::min(sought, std::clamp<uint64_t>(room / queries, 1, SizeOf("first k", 1, largest)));
   Scored scored = best(tile, k);
   for (std::vector<uint32_t> full = CountUpTo(queries); k < sought;) {
     std::erase_if(full, [&](uint32_t query) { return CountOf(scored.candidates, query) < k; });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/reading_room.h"
 
 namespace nearjoin {
 
@@ -24,6 +25,21 @@ std::vector<RowRange> Stretches(const Snapshot& table, uint64_t most) {
         RangeOf(part->first() + first - before, std::min(count, before + part->count() - first)));
   }
   return stretches;
+}
+
+std::vector<Batch> Glance(Store& store, const Snapshot& table, uint64_t stretch_rows, Pool& store_pool) {
+  constexpr uint64_t kGlancedStretches = 8;
+  const std::vector<RowRange> stretches = Stretches(table, kGlancedStretches);
+  std::vector<Batch> pieces(stretches.size());
+  store_pool.ParallelFor(pieces.size(), [&](size_t piece) {
+    uint64_t first = stretches[piece].first();
+    if (const uint64_t to_cut = RowsToNextCut(table, first); 2 * to_cut * pieces.size() < RowsToRead(table))
+      first += to_cut;
+    const RowRange range = RangeOf(first, std::min(stretch_rows, table.rows() - first));
+    const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
+    pieces[piece] = ReadRows(store, table, range, /*attributes=*/0).batch;
+  });
+  return pieces;
 }
 
 }  // namespace nearjoin

@@ -55,6 +55,7 @@ struct JobShape {
   bool may_spill = false;
   bool has_separate_leader = false;  // It runs in no worker's process.
   bool has_threshold = false;
+  uint32_t likely_matches = 0;
   bool has_query_ids = true;
   bool streams_queries = false;  // Both are set only by planner/streaming.
   bool streams_base = false;

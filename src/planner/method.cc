@@ -4,7 +4,6 @@
 #include <cmath>
 #include <unordered_set>
 
-#include "base/reading_room.h"
 #include "index/freshness.h"
 #include "index/index_input.h"
 #include "index/narrowing.h"
@@ -35,8 +34,6 @@ constexpr uint64_t kMostQueriesPerProbingOne = 4;
 constexpr double kFewestPairsToGlance = 5e12;
 constexpr double kFewestPairsToTryLongerLists = 1e10;
 constexpr double kSoughtProbes = 0.5;  // Of the likely ones, which are those of a descent.
-constexpr uint64_t kGlancedStretches = 8;
-constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
 constexpr uint64_t kMostIndexRowsPerRowToRead = 4;
 constexpr uint64_t kFewestStreamedRowsPerQuery = 200;
@@ -74,21 +71,6 @@ uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
   const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
   if (!is_tuned && !ivf::WorthApproximating(queries, rows, KOfMethod(spec))) return 0;
   return ivf::ListsFor(spec.lists(), queries, rows);
-}
-
-// Some stretches from all over the base.
-std::vector<Batch> Glance(Store& store, const Snapshot& base, Pool& store_pool) {
-  const std::vector<RowRange> stretches = Stretches(base, kGlancedStretches);
-  std::vector<Batch> pieces(stretches.size());
-  store_pool.ParallelFor(pieces.size(), [&](size_t piece) {
-    uint64_t first = stretches[piece].first();
-    if (const uint64_t to_cut = RowsToNextCut(base, first); 2 * to_cut * pieces.size() < RowsToRead(base))
-      first += to_cut;
-    const RowRange range = RangeOf(first, std::min(kGlancedStretchRows, base.rows() - first));
-    const Reading reading(ReadingRoom::ForPlanning(), base.spec().url());
-    pieces[piece] = ReadRows(store, base, range, /*attributes=*/0).batch;
-  });
-  return pieces;
 }
 
 using Glancer = std::function<const std::vector<Batch>&()>;
@@ -199,7 +181,7 @@ void ChooseLists(Store& store, Plan& plan, const std::optional<StoredIndex>& ind
   if (has_lists) *plan.mutable_approx()->mutable_index() = *std::move(input);
   std::vector<Batch> glanced;
   const Glancer glance = [&]() -> const auto& {
-    return glanced.empty() ? glanced = Glance(store, plan.base(), store_pool) : glanced;
+    return glanced.empty() ? glanced = Glance(store, plan.base(), kGlancedStretchRows, store_pool) : glanced;
   };
   GuessProbes(plan, glance, store_pool);
   if (!QuarterServes(plan, glance, store_pool)) return;

@@ -24,6 +24,7 @@
 #include "planner/sameness.h"
 #include "planner/step_list.h"
 #include "planner/streaming.h"
+#include "planner/usual_matches.h"
 #include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
 
@@ -143,8 +144,12 @@ bool LeavesOutFew(const Fleet& fleet, size_t machines) { return machines / 4 <= 
 
 void PinInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
   OpenInputs(plan, inputs, store, store_pool);
-  if (plan.spec().kind() == JobSpec::JOIN) return ChooseMethod(store, plan, inputs.index, store_pool);
-  *plan.mutable_index() = PlanIndex(store, plan, inputs.index, store_pool);
+  if (plan.spec().kind() == JobSpec::JOIN) {
+    ChooseMethod(store, plan, inputs.index, store_pool);
+    plan.set_likely_matches(LikelyMatches(store, plan, store_pool));
+  } else {
+    *plan.mutable_index() = PlanIndex(store, plan, inputs.index, store_pool);
+  }
 }
 
 void RequireFit(const Plan& plan) { TimeOn(plan, plan.fleet()); }
@@ -197,6 +202,7 @@ JobShape ShapeOf(const Plan& plan) {
       .may_spill = MaySpill(plan),
       .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),
       .has_threshold = HasThreshold(plan.spec()),
+      .likely_matches = plan.likely_matches(),
       .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty()};
   return WithCodes(shape, plan, plan.layout().holds_codes());
 }

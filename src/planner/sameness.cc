@@ -29,7 +29,7 @@ Plan AboutRows(Plan plan) {
   Except(plan, {"side_folder", "real_out", "pinned_version", "turn_version", "partition_schema"});
   Except(*plan.mutable_spec(), {"out", "single_file", "iceberg", "partition", "allow_empty"});
   Except(plan, {"min_workers", "is_tentative", "fleet", "worker_bytes", "worker_scratch_bytes", "bounds",
-                "steps", "heritage", "stripes_name", "exclusion_ranges"});
+                "steps", "heritage", "stripes_name", "exclusion_ranges", "likely_matches"});
   Layout& layout = *plan.mutable_layout();
   Except(layout, {"copies", "stripes_per_worker", "max_stripes_per_worker", "fewest_workers", "most_workers",
                   "homes", "loans", "tile_seconds", "stripe_seconds"});

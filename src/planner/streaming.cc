@@ -15,6 +15,8 @@ namespace {
 constexpr double kLopsided = 8;
 constexpr uint64_t kMostScanningQueries = 1 << 13;
 constexpr uint64_t kMostRowsOfSmallBase = 1 << 16;
+// Each chunk is merged with all the answers so far, and most of its winners are scored in vain.
+constexpr uint64_t kMostScanningAnswers = 1 << 19;
 
 constexpr double kChunkBytes = 8 * kMiB;
 constexpr double kMostChunks = 1 << 18;  // Each is in the plan.
@@ -143,7 +145,8 @@ std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fle
   const bool is_safe = !shape.may_carry_long_values;
   const bool pays = ratio > 1 ? ratio >= kLopsided && shape.queries <= kMostScanningQueries && is_safe
                               : ratio <= 1 / kLopsided && shape.base_rows <= kMostRowsOfSmallBase;
-  if (kept && !pays) return kept;
+  if (kept && (!pays || (ratio > 1 && shape.queries * shape.neighbours() > kMostScanningAnswers)))
+    return kept;
   auto streamed = streaming(ratio > 1 ? BASE_TABLE : QUERY_TABLE);
   if (streamed || kept) return streamed ? streamed : kept;
   return streaming(ratio > 1 ? QUERY_TABLE : BASE_TABLE);

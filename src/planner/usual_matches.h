@@ -1,9 +1,16 @@
-// Plans a join with a threshold and a large k for a few matches a query. See join/many_matches.h.
+// Plans a join with a threshold and a large k for the matches that queries are likely to have. See
+// join/many_matches.h.
 #pragma once
 
+#include "base/pool.h"
 #include "planner/streaming.h"
+#include "store/store.h"
 
 namespace nearjoin {
+
+// The mean that a glance at both tables suggests, with at most k for a query. It is 0 where that would not
+// repay the glance, or where options bar pairs that it cannot tell. It changes no row.
+uint32_t LikelyMatches(Store& store, const Plan& plan, Pool& store_pool);
 
 // `best` lays out a shape for all of its k.
 std::optional<Prediction> ForUsualMatches(const JobShape& shape, const Tuning& tuning,

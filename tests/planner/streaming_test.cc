@@ -43,13 +43,14 @@ TEST(Streaming, ATableInAQuarterOfTheMemoryNeedsNoScratch) {
 
 TEST(Streaming, OnlyAJobThatWouldGainLittleFromListsPrefersItToScratch) {
   const Fleet fleet = FleetOf(1, 4, 1024, uint64_t{1} << 40);
-  const auto streamed = [&](uint64_t queries, uint64_t base_rows) {
-    return Predict({.queries = queries, .base_rows = base_rows, .dims = 256, .k = 20}, fleet, {})
+  const auto streamed = [&](uint64_t queries, uint64_t base_rows, uint32_t k = 20) {
+    return Predict({.queries = queries, .base_rows = base_rows, .dims = 256, .k = k}, fleet, {})
         .layout.streamed();
   };
   EXPECT_EQ(streamed(1000, 10'000'000), BASE_TABLE);
   EXPECT_EQ(streamed(10'000'000, 1000), QUERY_TABLE);
   EXPECT_EQ(streamed(100'000, 10'000'000), NO_TABLE);
+  EXPECT_EQ(streamed(1000, 10'000'000, 3000), NO_TABLE);
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ constexpr std::string_view kOptions[] = {"COSINE",
                                          "--nprobe"};
 
 // A way for tiles to travel that takes a cluster and some luck need only be reached with each way to probe.
-enum Methods { kExact, kApprox, kBoth, kProbing };
+// One that only sizes the room for matches need only be reached with each way to ask for those.
+enum Methods { kExact, kApprox, kBoth, kProbing, kMatching };
 
 struct Shortcut {
   std::string_view name;
@@ -64,6 +65,7 @@ std::vector<Shortcut> Shortcuts() {
           {"stripes of chunks"},
           {"stripes of lists"},
           {"kept stripes"},
+          {"glance at matches", kMatching},
           {"more matches"},
           {"crowded block"},
           {"streamed queries"},
@@ -117,6 +119,7 @@ Names AllowedPairs() {
                               [&](auto start) { return (std::string(option) + ' ').starts_with(start); }))
         continue;
       if (methods == kProbing && option != "--recall" && option != "--nprobe") continue;
+      if (methods == kMatching && option != "threshold" && option != "-k all") continue;
       if (methods != kExact) pairs.insert(NameOfPair(false, name, option));
       if (methods != kApprox && option != "--recall" && option != "--nprobe")
         pairs.insert(NameOfPair(true, name, option));

@@ -11,6 +11,7 @@ from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 from peaks import noise, run_within
 
 ALL = ["-k", "all"]
+UNFORESEEN = ["--where", "base.tag >= 0"]  # Under a condition the planner does not count matches.
 
 
 def crowd(rows, crowded, seed):
@@ -36,9 +37,10 @@ def test_a_query_gets_more_than_the_largest_k(nearjoin, cluster, tmp_path, layou
 
 @pytest.mark.parametrize("k", ["all", 2500])
 @pytest.mark.parametrize("method", [[], ["--approx", "--lists", 8, "--nprobe", 8]], ids=["exact", "approx"])
-def test_more_matches_than_the_memory_holds(nearjoin, tmp_path, k, method):
+@pytest.mark.parametrize("where", [[], UNFORESEEN], ids=["foreseen", "unforeseen"])
+def test_more_matches_than_the_memory_holds(nearjoin, tmp_path, k, method, where):
     join = write_inputs(tmp_path, crowd(6000, 3000, seed=1), crowd(8000, 3000, seed=2), row_group_size=2000)
-    join += ["-k", k, "--min-score", 0.9, *method]
+    join += ["-k", k, "--min-score", 0.9, *method, *where]
     report = json.loads(run_within(nearjoin, 200, *join, "--threads", 2, "--json").stdout)
     each = 3000 if k == "all" else k
     assert (report["result_rows"], report["queries_cut_off"]) == (3000 * each, 0 if k == "all" else 3000)
@@ -56,6 +58,22 @@ def test_few_matches_take_as_few_files_as_under_a_small_k(nearjoin, tmp_path, k)
         assert nearjoin.json(*join, "-k", each)["result_rows"] == 4000
         files[each] = len(nearjoin.json("files", tmp_path / "out")["files"])
     assert files[k] <= files[5]
+
+
+def test_blocks_are_planned_for_the_matches_that_a_glance_finds(nearjoin, tmp_path):
+    # Each row matches the 20 that lie beside it, as a document's passages do.
+    vectors = np.repeat(noise(5000, 32, seed=1), 20, axis=0) + 0.01 * noise(100_000, 32, seed=2)
+    tables = write_inputs(tmp_path, make_table(vectors), make_table(vectors), row_group_size=10_000)[1:5]
+
+    def block_rows(*words):
+        return nearjoin.json("explain", *tables, *words, "--threads", 2, "--memory", "2G")["layout"][
+            "block_rows"
+        ]
+
+    few, some, most = (block_rows("-k", 2000, "--min-score", score) for score in (0.99, 0.55, 0))
+    assert few >= block_rows("-k", 20)
+    assert few > some > most
+    assert most == pytest.approx(block_rows("-k", 2000), rel=0.01)
 
 
 def test_an_approximate_join_reaches_its_recall(nearjoin, tmp_path):
@@ -104,7 +122,7 @@ def test_verify_misses_no_match(nearjoin, tmp_path):
 
 def test_a_crowded_block_in_passes_is_refused_until_blocks_are_smaller(nearjoin, tmp_path):
     join = write_inputs(tmp_path, crowd(1000, 1000, seed=1), crowd(4000, 2000, seed=2), row_group_size=2000)
-    join += [*ALL, "--min-score", 0.9, "--passes", 2, "--threads", 1]
+    join += [*ALL, "--min-score", 0.9, "--passes", 2, "--threads", 1, *UNFORESEEN]
     assert "--block-rows" in run_within(nearjoin, 200, *join, code=USAGE).stderr
     report = json.loads(run_within(nearjoin, 200, *join, "--block-rows", 10, "--json").stdout)
     assert report["result_rows"] == 2_000_000
