@@ -98,7 +98,7 @@ Error DoesNotFit(std::string_view description, uint64_t most_bytes) {
   return {ErrorKind::kUsage,
           std::format("the job does not fit: {} take more than the {} MiB that a worker has for them",
                       description, DivideUp(most_bytes, kMiB)),
-          "raise --memory, or lower --block-rows"};
+          std::string(kCrowdedHint)};
 }
 
 Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& pool) {

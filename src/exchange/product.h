@@ -76,6 +76,8 @@ struct Need {
 };
 
 // For rows that are so much larger than the average that they pass a worker's room for them.
+// It marks the errors that fewer queries at once might not have. Users see one only if that has not helped.
+inline constexpr std::string_view kCrowdedHint = "raise --memory, since smaller blocks would not help";
 Error DoesNotFit(std::string_view description, uint64_t most_bytes);
 
 // Joins the pieces that were selected from one table of several products.

@@ -140,11 +140,12 @@ std::optional<Plan> Replan(Store& store, const Plan& plan, const Progress& progr
 Plan Amend(Store& store, const Plan& plan, const Amendment& amendment) {
   Plan next = plan;
   BeginRevision(next);
-  next.mutable_approx()->mutable_amendment()->MergeFrom(amendment);
+  next.mutable_amendment()->MergeFrom(amendment);
   next.clear_steps();
   Plan exact = next;
   if (next.approx().has_index()) *exact.mutable_exact_index() = next.approx().index();
   exact.clear_approx();
+  exact.mutable_amendment()->clear_sampled_queries();
   exact.set_method_reason(amendment.cause());
   // If that does not fit, the join runs exactly on stripes that were made for probing.
   if (amendment.runs_exactly() && !FaultOf([&] { LayOut(exact); })) {

@@ -31,20 +31,6 @@ constexpr double kNoFloor = -std::numeric_limits<double>::infinity();
 constexpr const char* kCarriedBest = "best";
 constexpr const char* kCarriedQueries = "queries";
 
-Batch InKeyOrder(const Batch& queries) {
-  const auto keys = KeysOf(*queries);
-  const auto positions = Rows{queries}.positions();
-  std::vector<uint32_t> order = OrderOf(keys);
-  // Pieces arrive in any order, so equal keys are settled by position.
-  for (auto first = order.begin(); first != order.end();) {
-    const auto end =
-        std::find_if(first, order.end(), [&](uint32_t row) { return keys[row] != keys[*first]; });
-    if (end - first > 1) std::ranges::sort(first, end, {}, [&](uint32_t row) { return positions[row]; });
-    first = end;
-  }
-  return std::ranges::is_sorted(order) ? queries : Take(queries, ToArray(std::move(order)));
-}
-
 Batch ColumnsOf(const std::shared_ptr<arrow::Array>& structs) {
   return Unwrap(arrow::RecordBatch::FromStructArray(structs));
 }
@@ -170,6 +156,20 @@ HomePasses HomeOf(const Plan& plan, const Findings& findings, const Selection& q
 }
 
 }  // namespace
+
+Batch InKeyOrder(const Batch& queries) {
+  const auto keys = KeysOf(*queries);
+  const auto positions = Rows{queries}.positions();
+  std::vector<uint32_t> order = OrderOf(keys);
+  // Pieces arrive in any order, so equal keys are settled by position.
+  for (auto first = order.begin(); first != order.end();) {
+    const auto end =
+        std::find_if(first, order.end(), [&](uint32_t row) { return keys[row] != keys[*first]; });
+    if (end - first > 1) std::ranges::sort(first, end, {}, [&](uint32_t row) { return positions[row]; });
+    first = end;
+  }
+  return std::ranges::is_sorted(order) ? queries : Take(queries, ToArray(std::move(order)));
+}
 
 Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const Selection& queries) {
   const uint32_t number = task.step();

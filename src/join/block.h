@@ -29,6 +29,9 @@ struct Block {
   Meetings meetings;  // Empty if its queries probe.
 };
 
+// The order of a block's queries.
+Batch InKeyOrder(const Batch& queries);
+
 // The passes that hold the lists in which a block's own queries lie.
 struct HomePasses {
   uint32_t first = 0;

@@ -16,8 +16,9 @@ uint64_t BytesOfIds(const Candidates& candidates);
 // Keep it while the copies are made.
 class RoomForIds {
  public:
-  // For the ids of one span's candidates, and for `copied_bytes` more. Throws kUsage if there is none.
-  RoomForIds(const Plan& plan, uint64_t id_bytes, uint64_t copied_bytes);
+  // For the ids of the candidates of a span's queries, and for `copied_bytes` more. Throws if they are
+  // crowded.
+  RoomForIds(const Plan& plan, size_t queries, uint64_t id_bytes, uint64_t copied_bytes);
 
  private:
   std::optional<MemoryClaim> claim_;

@@ -35,6 +35,7 @@ struct Visit {
   uint64_t name = 0;        // A hash of the stripe and the party, which Span sets.
   // A visit away is quicker with the floors that its round's visits at home give.
   enum Place { kAnywhere, kHome, kAway } place = kAnywhere;
+  uint64_t excluded_bytes = 0;  // Under --exclude, Span sets it for a party that probes.
 };
 
 struct Round {

@@ -6,6 +6,7 @@
 
 #include "base/choices.h"
 #include "base/count_up.h"
+#include "join/crowding.h"
 #include "join/span.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
@@ -16,7 +17,6 @@ namespace {
 // A search takes memory for its k on every thread, however few rows it finds.
 constexpr uint64_t kLargestFirstK = 1024;
 constexpr uint64_t kGrowth = 8;
-constexpr std::string_view kCrowded = "the job does not fit: a block's matches outgrow a worker's memory";
 
 TileInput SomeOf(const TileInput& tile, std::span<const uint32_t> queries) {
   Party party{{queries.begin(), queries.end()}};
@@ -71,7 +71,7 @@ Scored FindMatches(const Plan& plan, Step::Kind kind, const TileInput& tile,
 }
 
 bool AreCrowded(const Plan& plan, size_t queries, const Candidates& candidates, double share) {
-  return plan.layout().usual_matches() > 0 && queries > 1 &&
+  return plan.layout().usual_matches() > 0 && !AreFewest(plan, queries) &&
          static_cast<double>(candidates.size()) >
              share * static_cast<double>(plan.bounds().span_candidates());
 }
@@ -81,11 +81,10 @@ Error CrowdedError(const Rows& queries, std::span<const uint32_t> rows, const Ca
                                          [&](uint32_t query) { return CountOf(candidates, query); });
   return {
       ErrorKind::kUsage,
-      std::format("{}, and query '{}' alone has {} or more", kCrowded,
+      std::format("the job does not fit: a block's matches outgrow a worker's memory, and query '{}' alone "
+                  "has {} or more",
                   table::IdText(*queries.batch->column(Rows::kId), rows[most]), CountOf(candidates, most)),
-      "tighten the threshold, lower --block-rows, or give it the memory for one pass"};
+      std::string(kCrowdedHint)};
 }
-
-bool IsCrowdedError(const Error& error) { return std::string_view(error.what()).starts_with(kCrowded); }
 
 }  // namespace nearjoin

@@ -1,7 +1,7 @@
 // Under a threshold most queries have far fewer than k matches, so a plan has room only for the usual few.
 //
 // A search that fills a query's room is repeated for that query with more. Queries that together have over
-// Bounds::span_candidates are crowded, and must be searched again in smaller sets. One query never is.
+// Bounds::span_candidates are crowded (join/crowding.h). One query never is.
 #pragma once
 
 #include <functional>
@@ -25,6 +25,5 @@ Scored FindMatches(const Plan& plan, Step::Kind kind, const TileInput& tile,
 bool AreCrowded(const Plan& plan, size_t queries, const Candidates& candidates, double share = 1);
 // The candidates are those of these rows of `queries`.
 Error CrowdedError(const Rows& queries, std::span<const uint32_t> rows, const Candidates& candidates);
-bool IsCrowdedError(const Error& error);
 
 }  // namespace nearjoin

@@ -199,7 +199,7 @@ uint64_t UsualSampleSize(const Plan& plan) {
 }
 
 uint64_t ExpectedSampleSize(const Plan& plan) {
-  return std::max(UsualSampleSize(plan), plan.approx().amendment().sampled_queries());
+  return std::max(UsualSampleSize(plan), plan.amendment().sampled_queries());
 }
 
 uint64_t MostSampledQueries(const Plan& plan, uint64_t expected) {

@@ -46,6 +46,13 @@ void NameVisits(Round& round) {
   }
 }
 
+void WeighExclusions(const Rows& queries, Round& round) {
+  const auto bytes = BytesOfEachRow(*KeepColumns(queries.batch, queries.batch->num_columns() - 1, 1));
+  for (Visit& visit : round.visits) {
+    for (const uint32_t query : visit.party->queries) visit.excluded_bytes += bytes[query];
+  }
+}
+
 }  // namespace
 
 bool RouteAlike(const Plan& plan, const Partition& one, const Partition& other) {
@@ -101,13 +108,13 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   if (found.empty()) return merged;
   {
     // A merge copies all, and then the best.
-    const RoomForIds room(*plan_, most_ids, all_ids > most_ids ? all_ids + most_ids : 0);
+    const RoomForIds room(*plan_, size(), most_ids, all_ids > most_ids ? all_ids + most_ids : 0);
     merged.best_ = Merge(best_, found, neighbours_);
   }
   if (AreCrowded(*plan_, size(), merged.best_, share_of_room_))
     throw CrowdedError(queries_, CountUpTo(size()), merged.best_);
   // They are copied once more when the block is written or handed on.
-  const RoomForIds room(*plan_, BytesOfIds(merged.best_), BytesOfIds(merged.best_));
+  const RoomForIds room(*plan_, size(), BytesOfIds(merged.best_), BytesOfIds(merged.best_));
   merged.floors_ = FloorsOf(merged.best_, neighbours_, *thresholds_, spare_);
   return merged;
 }
@@ -123,6 +130,7 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
       next.dues_ = {next.dues_->probes + round.dues.probes, next.dues_->everywhere + round.dues.everywhere};
   }
   NameVisits(round);
+  if (dues_ && !plan_->exclusion_ranges().empty()) WeighExclusions(queries_, round);
   return {std::move(next), std::move(round)};
 }
 

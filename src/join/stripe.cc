@@ -275,7 +275,7 @@ Scored Stripe::ScoreBest(const Plan& plan, Step::Kind kind, const TileInput& til
     for (const uint32_t row : hits.rows) id_bytes += strings->value_length(row);
   }
   // Arrow takes them into a buffer that it grows by copying.
-  const RoomForIds room(plan, id_bytes, 2 * id_bytes);
+  const RoomForIds room(plan, queries.size(), id_bytes, 2 * id_bytes);
   const uint64_t pairs = plan.has_approx() && !key_lists_ && tile.probes.size() == 0
                              ? PairsWithDirection(hits.pairs, search.queries, MetricOf(spec))
                              : hits.pairs;

@@ -20,7 +20,7 @@ bool AreNeighboursAdjacent(const std::vector<Batch>& stretches, Metric metric, P
 
 // A plan that has come to distrust its quarter keeps it for its chunks, and so for its stripes.
 inline bool UsesQuarter(const Plan& plan) {
-  return !plan.approx().quarter().empty() && !plan.approx().amendment().distrusts_quarter();
+  return !plan.approx().quarter().empty() && !plan.amendment().distrusts_quarter();
 }
 
 bool IsInQuarter(const Plan& plan, uint64_t position);

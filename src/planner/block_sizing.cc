@@ -91,6 +91,7 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
 }
 
 void SetBlockRows(const JobShape& shape, uint64_t rows, Layout& layout) {
+  rows = std::min(rows, shape.most_block_rows);
   layout.set_block_rows(rows);
   layout.set_span_rows(
       std::min(rows + rows / 4, SizeOf("span", 24, kMaxSpanCandidates * 5 / 4 / shape.neighbours())));
@@ -193,8 +194,9 @@ uint64_t OpenMore(const MemoryBudget& budget, uint64_t open_queries, Layout& lay
   const uint64_t most_blocks = HasEvenBlocks(budget.shape) ? kMostOpenBlocks : kMostUnevenBlocks;
   const bool keeps_rows =
       budget.tuning.block_rows() > 0 || budget.shape.like.earlier != nullptr || !layout.groups_queries();
-  const uint64_t block_rows = std::min({open_queries / std::min(kUsualOpenBlocks, most_blocks),
-                                        kMostRidingRows, kMaxSpanCandidates / budget.shape.neighbours()});
+  const uint64_t block_rows =
+      std::min({open_queries / std::min(kUsualOpenBlocks, most_blocks), kMostRidingRows,
+                budget.shape.most_block_rows, kMaxSpanCandidates / budget.shape.neighbours()});
   if (!keeps_rows && block_rows > layout.block_rows()) {
     layout.set_tile_seconds(layout.tile_seconds() * static_cast<double>(block_rows) / layout.block_rows());
     SetBlockRows(budget.shape, block_rows, layout);
@@ -243,6 +245,10 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   bounds.set_span_id_bytes(std::min(
       candidates * (kCandidateBytes + shape.base_attribute_bytes) + spare / (6 * spans + 2 * tiles),
       candidates * (kCandidateBytes + shape.label_bytes()) + std::max(spare / 2, kSeldomUsedBytes / spans)));
+  if (layout.streamed() != BASE_TABLE) {
+    bounds.set_block_exclusion_bytes(SizeOf("excluded pairs", 1 << 10, bounds.block_exclusion_bytes()));
+    bounds.set_span_id_bytes(SizeOf("long ids", 1 << 10, bounds.span_id_bytes()));
+  }
   // A partition has all the pairs of each of its queries, and now and then a few such queries.
   const double routing = (spare + BlockBytes(budget, layout)) / kCopiesWhileRouting;
   bounds.set_partitions_per_worker(std::clamp<double>(routing / (1 + 8 * shape.exclusion_bytes()), 1, reads));
@@ -257,17 +263,6 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
     bounds.set_spare_blocks(std::min(kMostSpareBlocks, spare / 2 / block));
   }
   return bounds;
-}
-
-bool TakesAsUnevenBlocks(const MemoryBudget& budget, const Layout& layout, const Layout& other) {
-  const JobShape& shape = budget.shape;
-  const Bounds own = BoundsOf(budget, layout);
-  const Bounds others = BoundsOf(budget, other);
-  const double larger = std::max(1.0, static_cast<double>(layout.block_rows()) / other.block_rows());
-  const bool has_long_labels = shape.base_id_bytes > kIntegerIdBytes || shape.has_groups;
-  return (!has_long_labels || own.span_id_bytes() >= larger * others.span_id_bytes()) &&
-         (shape.excluded_pairs == 0 ||
-          own.block_exclusion_bytes() >= larger * others.block_exclusion_bytes());
 }
 
 }  // namespace nearjoin

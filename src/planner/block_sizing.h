@@ -24,8 +24,4 @@ bool HasEvenBlocks(const JobShape& shape);
 // beyond the working memory.
 uint64_t OpenMore(const MemoryBudget& budget, uint64_t open_queries, Layout& layout);
 
-// Whether a layout's bounds pass every block of long ids or excluded pairs that the other's would. No plan
-// knows how uneven those are, and a block beyond its bounds fails the job.
-bool TakesAsUnevenBlocks(const MemoryBudget& budget, const Layout& layout, const Layout& other);
-
 }  // namespace nearjoin

@@ -124,9 +124,7 @@ class Model {
     const bool pays = Regret(swept) < Regret(*best.other) ||
                       (has_one_pass &&
                        StopSeconds(swept.layout, WorkersOf(swept.layout)) < FetchSeconds(best.other->layout));
-    return PaysInPlan("elevator", pays && TakesAsUnevenBlocks(memory_, swept.layout, best.other->layout))
-               ? swept
-               : best.other;
+    return PaysInPlan("elevator", pays) ? swept : best.other;
   }
 
  private:

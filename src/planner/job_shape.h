@@ -57,7 +57,8 @@ struct JobShape {
   bool has_threshold = false;
   uint32_t likely_matches = 0;
   bool has_query_ids = true;
-  bool streams_queries = false;  // Both are set only by planner/streaming.
+  uint64_t most_block_rows = UINT32_MAX;  // Fewer once a block has been crowded.
+  bool streams_queries = false;           // Both are set only by planner/streaming.
   bool streams_base = false;
   Likeness like;
 

@@ -195,7 +195,7 @@ JobShape ShapeOf(const Plan& plan) {
       .lists = lists,
       .probes = ExpectedProbes(plan.spec(), lists, plan.approx().likely_probes()),
       .sampled_queries = lists > 0 ? MostSampledQueries(plan, UsualSampleSize(plan)) : 0,
-      .enlarged_sample = MostSampledQueries(plan, plan.approx().amendment().sampled_queries()),
+      .enlarged_sample = MostSampledQueries(plan, plan.amendment().sampled_queries()),
       .has_index = plan.approx().has_index(),
       .seeks = Seeks(plan),
       .may_sieve = MaySieve(plan),
@@ -203,7 +203,9 @@ JobShape ShapeOf(const Plan& plan) {
       .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),
       .has_threshold = HasThreshold(plan.spec()),
       .likely_matches = plan.likely_matches(),
-      .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty()};
+      .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty(),
+      .most_block_rows =
+          plan.amendment().most_block_rows() > 0 ? plan.amendment().most_block_rows() : UINT32_MAX};
   return WithCodes(shape, plan, plan.layout().holds_codes());
 }
 

@@ -59,8 +59,8 @@ std::string AboutBlocks(const Plan& plan) {
 
 std::string AboutStripes(const Plan& plan) {
   Plan about = AboutRows(plan);
-  Except(about, {"queries", "query_ranges", "exclusions", "method_reason"});
-  if (about.has_approx()) Except(*about.mutable_approx(), {"quarter", "amendment"});
+  Except(about, {"queries", "query_ranges", "exclusions", "method_reason", "amendment"});
+  if (about.has_approx()) Except(*about.mutable_approx(), {"quarter"});
   Layout& layout = *about.mutable_layout();
   Except(layout, {"groups_queries", "block_rows", "passes", "most_stripe_bytes"});
   if (!layout.exchanges_base()) Except(layout, {"arranging_lists", "deals_early", "runs_per_stripe"});

@@ -20,7 +20,7 @@ constexpr double kCandidateBytes = 16;  // Besides its label.
 constexpr double kCopiesInBlock = 8;
 constexpr double kCopiesInTile = 4;
 
-// Otherwise crowded queries fail the job, since their block cannot be done in parts.
+// Otherwise crowded queries make the job begin again, since their block cannot be done in parts.
 bool MaySplitBlocks(const Layout& layout) { return layout.passes() == 1 && layout.streamed() != BASE_TABLE; }
 
 // Rows at near positions are often alike, and in a self-join the same. A glance has too many such pairs.
@@ -125,8 +125,8 @@ void BoundMatches(const MemoryBudget& budget, const Layout& layout, uint64_t mos
       in_kernel * tiles;
   const uint64_t planned = uint64_t{layout.span_rows()} * layout.usual_matches();
   uint64_t room = planned + static_cast<uint64_t>(spare / 2.0 / bytes);
-  if (MaySplitBlocks(layout))
-    room = SizeOf("matches", 100, std::min(room, std::max(planned, kMaxSpanCandidates)));
+  if (MaySplitBlocks(layout)) room = std::min(room, std::max(planned, kMaxSpanCandidates));
+  if (MaySplitBlocks(layout) || layout.passes() > 1) room = SizeOf("matches", 100, room);
   bounds.set_span_candidates(std::min(room, uint64_t{1} << 28));
   bounds.set_span_id_bytes(bounds.span_id_bytes() + 2 * std::max(room, most_matches) * shape.label_bytes());
   bounds.set_spare_blocks(0);

@@ -27,7 +27,7 @@ struct Yield {
   // Set if the step keeps its products in memory. The caller runs it later, once it has the finding that
   // Needs::FindingToKeep names, so that reading need not wait for the lists.
   std::function<Product(const Findings&)> make_product;
-  Batch rows = nullptr;  // Streamed queries, which are in no product.
+  Batch rows = nullptr;  // What is in no product: streamed queries, or a set's answers to the sample.
 };
 
 struct BuiltStripe {

@@ -6,8 +6,8 @@ from open_bugs import known_issue, setting_up
 from oracle import make_table, write_inputs
 
 
-@known_issue("neither a streamed base nor a job in passes can split a crowded block")
-@pytest.mark.parametrize("layout", [["--stream", "base"], ["--passes", 2]], ids=["streamed", "passes"])
+@known_issue("a streamed base cannot split a crowded block")
+@pytest.mark.parametrize("layout", [["--stream", "base"]], ids=["streamed"])
 def test_every_match_is_given_whatever_the_layout(nearjoin, tmp_path, layout, trigger):
     with setting_up():
         random = np.random.default_rng(0)

@@ -135,15 +135,16 @@ TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndOpensNoMoreThanItsInboxesTake
   }
 }
 
-TEST(CostModel, TheFullJobLeavesRoomForBlocksWithManyExcludedPairs) {
+TEST(CostModel, AnElevatorLeavesRoomForBlocksWithManyExcludedPairs) {
   const Fleet fleet = FleetOf(600, 1, 3200);
   JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
   shape.excluded_pairs = shape.queries;
   const Layout layout = Predict(shape, fleet, {}).layout;
+  ASSERT_TRUE(layout.has_elevator());
   EXPECT_GT(BoundsOf({shape, fleet, {}}, layout).block_exclusion_bytes(), 32 * kMiB);
 }
 
-TEST(CostModel, NoElevatorTakesTheRoomOfLongIds) {
+TEST(CostModel, LongIdsGetAnElevatorToo) {
   const Fleet fleet = FleetOf(4, 1, 260);
   JobShape shape = ProbingShape(60'000, 900'000, 64, 3);
   shape.base_attribute_bytes = 32;
@@ -151,7 +152,7 @@ TEST(CostModel, NoElevatorTakesTheRoomOfLongIds) {
   tuning.set_force_scratch(true);
   ASSERT_TRUE(Predict(shape, fleet, tuning).layout.has_elevator());
   shape.base_id_bytes = 32;
-  EXPECT_FALSE(Predict(shape, fleet, tuning).layout.has_elevator());
+  EXPECT_TRUE(Predict(shape, fleet, tuning).layout.has_elevator());
 }
 
 TEST(CostModel, NoJobThatFitsInMemoryGoesToScratchForAnElevator) {

@@ -68,6 +68,7 @@ std::vector<Shortcut> Shortcuts() {
           {"glance at matches", kMatching},
           {"more matches"},
           {"crowded block"},
+          {"smaller blocks", kExact},
           {"streamed queries"},
           {"streamed base", kExact},
           {"a second deal", kBoth, {"--match-on"}},

@@ -35,7 +35,8 @@ class SavedWork : public testing::Test {
     return task;
   }
   uint64_t Close(Step::Kind kind, uint64_t deal) {
-    return CloseBlock(work(), TaskOf(kind), {queries_, Candidates::None(3)}, Dealt(deal)).receipt.balance();
+    const Yield closed = CloseBlock(work(), TaskOf(kind), {queries_, Candidates::None(3)}, Dealt(deal));
+    return JoinSets(work(), TaskOf(kind), {closed}, Dealt(deal)).receipt.balance();
   }
   bool FindsAnswers(uint64_t deal) {
     return work()

@@ -1,4 +1,4 @@
-// Sees when a job's workers have become too few for its plan, or far more, or when its sample asks for an
+// Sees when a job's workers have become too few for its plan, or far more, or when a task asks for an
 // amendment, and has it planned again.
 #pragma once
 

@@ -2,18 +2,25 @@
 
 #include <utility>
 
-#include "base/choices.h"
 #include "job/opening.h"
-#include "plan/heritage.h"
 #include "plan/steps.h"
 #include "work/steps/scan.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr int64_t kSetsOfCrowded = 4;
+template <typename T>
+Detached Forward(Future<T> result, typename Future<std::optional<T>>::Promise done) {
+  done(co_await result);
+}
 
-Detached Forward(Future<Yield> yield, Future<std::optional<Yield>>::Promise done) { done(co_await yield); }
+std::optional<Need> TakeOutPairs(const Plan& plan, std::vector<Need>& needs) {
+  const auto pairs = std::ranges::find(needs, FindStep(plan, Step::ROUTE_EXCLUSIONS), &Need::step);
+  if (pairs == needs.end()) return std::nullopt;
+  Need taken = std::move(*pairs);
+  needs.erase(pairs);
+  return taken;
+}
 
 }  // namespace
 
@@ -22,10 +29,12 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   const Step& step = StepAt(context.plan(), id.step);
   co_await scope_.Expect(
       [&](const auto& go_on) { relay.When(context.work->needs().FindingToRun(id.step), scope_, go_on); });
-  if (ScansBase(context.plan(), step)) co_await TakeQueries(context);
+  if (ScansBase(context.plan(), step)) co_await TakeQueries(context, id);
   std::vector<Batch> inputs;
-  for (auto needs = context.work->needs().Of(task, relay.FindingsFor(step.kind())); !needs.empty();) {
-    const auto gathered = co_await Collect(context, std::exchange(needs, {}));
+  std::vector<Need> needs = context.work->needs().Of(task, relay.FindingsFor(step.kind()));
+  const std::optional<Need> pairs = IsBlock(step) ? TakeOutPairs(context.plan(), needs) : std::nullopt;
+  while (!needs.empty()) {
+    const auto gathered = co_await Collect(context, id, std::exchange(needs, {}));
     inputs.insert(inputs.end(), gathered.begin(), gathered.end());
     if (KindAt(context.plan(), id.step).further_needs == nullptr) break;
     const auto further = [work = context.work, task, findings = relay.findings(), inputs] {
@@ -41,10 +50,10 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
     const TaskId reading{*FindStep(context.plan(), Step::READ_QUERIES), id.index};
     Yield read = co_await Perform(context, relay, reading, {});
     inputs.insert(inputs.begin(), std::move(read.rows));
-    yield = co_await Own(context, relay, id, std::move(inputs));
+    yield = co_await Own(context, relay, id, std::move(inputs), pairs);
     StandIn(context, shelf, reading, std::move(read));
   } else if (!inputs.empty()) {
-    yield = co_await Own(context, relay, id, std::move(inputs));
+    yield = co_await Own(context, relay, id, std::move(inputs), pairs);
   }
 
   if (yield.make_product) shelf.Put(id, std::move(yield.make_product));
@@ -56,9 +65,9 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   context.report_now();
 }
 
-Future<std::vector<Batch>> Assignment::Collect(JobContext& context, std::vector<Need> needs) {
+Future<std::vector<Batch>> Assignment::Collect(JobContext& context, TaskId id, std::vector<Need> needs) {
   return scope_.Expect<std::vector<Batch>>(
-      [&](const auto& done) { gather_.emplace(context, std::move(needs), done); });
+      [&](const auto& done) { gather_.emplace(context, std::move(needs), done, id); });
 }
 
 Future<Yield> Assignment::Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
@@ -79,51 +88,85 @@ Future<Yield> Assignment::Perform(JobContext& context, const FindingsRelay& rela
   });
 }
 
-bool Assignment::Split() {
-  if (on_crowded_) scope_.After(0, on_crowded_);
-  return on_crowded_ != nullptr;
+bool Assignment::OnCrowded(JobContext& context, TaskId id, const Error& error) {
+  if (try_fewer_) {
+    scope_.After(0, try_fewer_);
+    return true;
+  }
+  std::optional<Amendment> amendment = SmallerBlocks(context.plan(), StepAt(context.plan(), id.step), error);
+  if (amendment && finished_.empty()) {
+    Receipt& receipt = *finished_.emplace_back().mutable_receipt();
+    *receipt.mutable_task() = id.ToProto();
+    *receipt.mutable_amendment() = *amendment;
+    context.report_now();
+  }
+  return amendment.has_value();
 }
 
 // Each set of queries has an owner of its own, which writes nothing if they turn out to be crowded.
-Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId id,
-                              std::vector<Batch> inputs) {
-  const Layout& layout = context.layout();
-  const Batch queries = inputs.front();
-  if (layout.usual_matches() == 0 || layout.passes() > 1 || !StepAt(context.plan(), id.step).writes_result())
-    co_return co_await owner_.emplace(context, relay, id).Run(std::move(inputs));
-  Yield all;
-  for (int64_t first = 0, count = queries->num_rows();;) {
-    inputs.front() = queries->Slice(first, count);
-    count = inputs.front()->num_rows();
-    const auto some = co_await scope_.Expect<std::optional<Yield>>([&](const auto& done) {
-      on_crowded_ = [done] { done(std::nullopt); };
-      Forward(owner_.emplace(context, relay, id).Run(inputs), done);
+Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs,
+                              std::optional<Need> pairs) {
+  using Outcome = std::pair<Yield, double>;
+  Batch queries = inputs.front();
+  std::vector<Yield> yields;
+  for (QuerySets sets(context.plan(), queries->num_rows()); yields.empty() || !sets.are_done();) {
+    std::optional<Need> own_pairs = pairs;
+    if (!sets.is_whole()) inputs.front() = sets.NextOf(queries);
+    if (pairs) sets.Narrow(*inputs.front(), own_pairs->selection);
+    Turnstile::Turn turn;
+    if (sets.is_lone())
+      turn = co_await scope_.Expect<Turnstile::Turn>(
+          [&](const auto& begin) { context.lone_queries.Enter(scope_, begin); });
+    auto outcome = co_await scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
+      if (sets.may_shrink()) try_fewer_ = [done] { done(std::nullopt); };
+      Forward(OwnSet(context, relay, id, inputs, std::move(own_pairs)), done);
     });
-    on_crowded_ = nullptr;
-    NoteShortcut("crowded block", !some);
-    if (!some) {
-      owner_->Abandon();
-      count = DivideUp(count, kSetsOfCrowded);
+    try_fewer_ = nullptr;
+    if (outcome) {
+      sets.Advance(outcome->second);
+      if (yields.emplace_back(std::move(outcome->first)).receipt.has_refusal()) break;
+      if (!sets.are_done()) co_await scope_.Sleep(0);  // The owner that has just ended is still on the stack.
       continue;
     }
-    // Each has the keys of the whole block.
-    AddAnswers(all.receipt, some->receipt);
-    *all.receipt.mutable_keys() = some->receipt.keys();
-    first += count;
-    if (first == queries->num_rows() || all.receipt.has_refusal()) co_return all;
-    uint64_t rows = 0;
-    for (const Part& part : some->receipt.parts()) rows += part.rows();
-    if (kSetsOfCrowded * rows < context.plan().bounds().span_candidates()) count *= 2;
-    co_await scope_.Sleep(0);  // The owner that has just ended is still on the stack.
+    if (owner_) owner_->Abandon();
+    owner_.reset();
+    gather_.reset();
+    const bool was_whole = sets.is_whole();
+    sets.Shrink();
+    if (was_whole && !sets.is_whole())
+      queries = co_await scope_.Persist([queries] { return InKeyOrder(queries); }, context.OnError(id));
   }
+  const auto join = [work = context.work, task = id.ToProto(), yields, findings = relay.findings()] {
+    return JoinSets(*work, task, yields, findings);
+  };
+  const Step::Keeping keeping = StepAt(context.plan(), id.step).keeping();
+  if (keeping == Step::NOTHING) co_return join();
+  co_return co_await scope_.Expect<Yield>([&](const auto& done) {
+    keeping == Step::IN_STORE ? context.store_gate.Write(scope_, kWriteCost, join, done, context.OnError(id))
+                              : scope_.Persist(0, join, done, context.OnError(id));
+  });
 }
 
-Future<> Assignment::TakeQueries(JobContext& context) {
+Future<std::pair<Yield, double>> Assignment::OwnSet(JobContext& context, FindingsRelay& relay, TaskId id,
+                                                    std::vector<Batch> inputs, std::optional<Need> pairs) {
+  double fullness = 0;
+  if (pairs) {
+    std::vector<Need> needs{*pairs};
+    const std::vector<Batch> gathered = co_await Collect(context, id, std::move(needs));
+    inputs.insert(inputs.begin() + 1, gathered.front());
+    fullness = static_cast<double>(BytesToCopy(gathered.front())) /
+               static_cast<double>(context.plan().bounds().block_exclusion_bytes());
+  }
+  Yield yield = co_await owner_.emplace(context, relay, id).Run(std::move(inputs));
+  co_return {std::move(yield), std::max(fullness, owner_->fullness())};
+}
+
+Future<> Assignment::TakeQueries(JobContext& context, TaskId id) {
   const auto turn = co_await scope_.Expect<Turnstile::Turn>(
       [&](const auto& begin) { context.taking_queries.Enter(scope_, begin); });
   const uint32_t blocks = context.plan().steps().rbegin()->tasks();
   for (uint32_t block = context.work->running_answers().blocks(); block < blocks; ++block) {
-    const auto inputs = co_await Collect(context, NeedsOfKeptBlock(*context.work, block));
+    const auto inputs = co_await Collect(context, id, NeedsOfKeptBlock(*context.work, block));
     co_await scope_.Persist([work = context.work, block, inputs] { KeepBlock(*work, block, inputs); },
                             context.OnError());
   }

@@ -19,23 +19,27 @@ class Assignment {
   Owner* owner() { return owner_ ? &*owner_ : nullptr; }
   // Empty until it is. A block that has stood in for the reading of its queries reports that first.
   const std::vector<FinishedTask>& finished() const { return finished_; }
-  // Its owner's queries are crowded, so they are taken again in smaller sets. False if the step does not
-  // allow that.
-  bool Split();
+  // Takes its queries again in smaller sets, or asks for smaller blocks. False if neither can help.
+  bool OnCrowded(JobContext& context, TaskId id, const Error& error);
 
  private:
   Detached Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
-  Future<std::vector<Batch>> Collect(JobContext& context, std::vector<Need> needs);
+  Future<std::vector<Batch>> Collect(JobContext& context, TaskId id, std::vector<Need> needs);
   Future<Yield> Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
                         std::vector<Batch> inputs);
-  Future<Yield> Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs);
+  // `inputs` lacks the excluded `pairs`, which each set of queries gathers for itself.
+  Future<Yield> Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs,
+                    std::optional<Need> pairs);
+  // Returns the set's yield, and how full it was.
+  Future<std::pair<Yield, double>> OwnSet(JobContext& context, FindingsRelay& relay, TaskId id,
+                                          std::vector<Batch> inputs, std::optional<Need> pairs);
   // Before the worker meets its first chunk of a streamed base.
-  Future<> TakeQueries(JobContext& context);
+  Future<> TakeQueries(JobContext& context, TaskId id);
   void StandIn(const JobContext& context, Shelf& shelf, TaskId reading, Yield read);
 
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;
-  std::function<void()> on_crowded_;
+  std::function<void()> try_fewer_;  // Set while that may help.
   std::vector<FinishedTask> finished_;
   Scope scope_;
 };

@@ -9,8 +9,9 @@ constexpr size_t kTalliesAtOnce = 4;
 
 }  // namespace
 
-Gather::Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done)
-    : context_(context), on_done_(std::move(on_done)), scope_(context.runtime) {
+Gather::Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done,
+               std::optional<TaskId> task)
+    : context_(context), task_(task), on_done_(std::move(on_done)), scope_(context.runtime) {
   for (Need& need : needs) {
     const size_t products = need.tasks.size();
     missing_ += products;
@@ -26,7 +27,7 @@ void Gather::Add(size_t number, Batch piece, size_t products) {
   Collection& collection = collections_[number];
   if (need.selection.has_most_bytes()) collection.bytes += BytesToCopy(piece);
   if (collection.bytes > need.selection.most_bytes()) {
-    context_.OnError()(DoesNotFit(need.description, need.selection.most_bytes()));
+    context_.OnError(task_)(DoesNotFit(need.description, need.selection.most_bytes()));
     return inflows_.clear();
   }
   collection.pieces.push_back(std::move(piece));

@@ -13,7 +13,8 @@ namespace nearjoin {
 class Gather {
  public:
   // `on_done` gets a batch for each need, never from inside the constructor. It may destroy the gather.
-  Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done);
+  Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done,
+         std::optional<TaskId> task = {});
 
  private:
   struct Collection {
@@ -26,6 +27,7 @@ class Gather {
   void Finish();
 
   JobContext& context_;
+  std::optional<TaskId> task_;
   std::function<void(std::vector<Batch>)> on_done_;
   std::deque<Inflow> inflows_;
   std::vector<Collection> collections_;

@@ -11,6 +11,7 @@
 #include "cluster/worker/store_gate.h"
 #include "cluster/worker/troubles.h"
 #include "cluster/worker/turnstile.h"
+#include "join/crowding.h"
 #include "join/many_matches.h"
 #include "work/step_kind.h"
 #include "work/work.h"
@@ -28,7 +29,8 @@ struct JobContext {
 
   Runtime& runtime;
   std::function<void()> report_now;  // Something changed that the leader waits for.
-  std::function<bool(TaskId)> split_block = [](TaskId /*task*/) { return false; };  // See Assignment::Split.
+  // See Assignment::OnCrowded.
+  std::function<bool(TaskId, const Error&)> on_crowded = [](TaskId, const Error&) { return false; };
   Troubles troubles;
   Peers peers;
   Calls calls;
@@ -38,6 +40,7 @@ struct JobContext {
   Turnstile parcels_ahead{runtime, 8};
   std::map<Address, Turnstile> parcels_ahead_to;
   Turnstile taking_queries{runtime, 1};  // Those that a streamed base meets.
+  Turnstile lone_queries{runtime, 1};    // Those that pass a block's bounds by themselves.
   bool store_is_busy = false;
   bool loses_blocks = false;
 
@@ -63,7 +66,7 @@ struct JobContext {
 
   Scope::OnError OnError(std::optional<TaskId> task = {}) {
     return [this, task](const Error& error) {
-      if (!(task && IsCrowdedError(error) && split_block(*task))) troubles.Note(error, task);
+      if (!(task && IsCrowdedError(error) && on_crowded(*task, error))) troubles.Note(error, task);
     };
   }
 };

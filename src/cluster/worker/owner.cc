@@ -8,6 +8,7 @@
 #include "base/choices.h"
 #include "cluster/worker/spread_order.h"
 #include "join/many_matches.h"
+#include "plan/status.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -19,7 +20,6 @@ constexpr double kMergeGrowth = 0.25;
 constexpr double kWorthwhileRows = 0.2;
 constexpr double kMostUnmergedRows = 2;
 constexpr double kMostUnmergedRowsOfMany = 0.5;  // With an elevator, for which many blocks are open.
-constexpr double kWriteCost = 0.01;
 constexpr uint32_t kFewBlocks = 8;
 constexpr uint64_t kFewValues = 1 << 18;
 // With more columns on their way, a slow link starves connections until TCP drops them with all that they
@@ -65,16 +65,12 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 
   std::vector<WrittenPart> parts;
   if (step.writes_result()) parts = co_await Write(block);
-  Yield yield = co_await scope_.Expect<Yield>([&](const auto& done) {
-    const auto close = [=] {
-      Yield closed = CloseBlock(*work, task, *block, findings);
-      DeleteWaypoints(*work, waypoints);
-      return closed;
-    };
-    step.keeping() == Step::IN_STORE
-        ? context_.store_gate.Write(scope_, kWriteCost, close, done, context_.OnError(task_))
-        : scope_.Persist(0, close, done, context_.OnError(task_));
-  });
+  const auto close = [=] {
+    DeleteWaypoints(*work, waypoints);
+    return CloseBlock(*work, task, *block, findings);
+  };
+  Yield yield = co_await scope_.Persist(close, context_.OnError(task_));
+  fullness_ = FullnessOf(work->plan(), block->best);
   counters_.set_tiles_redone(delivery_.tiles_redone());
   *yield.receipt.mutable_counters() = counters_;
   for (const WrittenPart& part : parts) part.AddTo(yield.receipt);
@@ -279,6 +275,7 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
     Candidates& rows = *found++;
     const Visit* open = delivery_.Find(tile.visit());
     if (open == nullptr) continue;
+    if (tile.has_crowding()) return context_.OnError(task_)(ToError(tile.crowding()));
     VisitResult visit{open->party, std::move(rows), open->stripe, tile.stripe_fingerprint()};
     trail_->Count(*open, tile,
                   visit.party->probes.size() > 0

@@ -17,14 +17,17 @@
 
 namespace nearjoin {
 
+inline constexpr double kWriteCost = 0.01;
+
 class Owner {
  public:
   Owner(JobContext& context, FindingsRelay& relay, TaskId task)
       : context_(context), relay_(relay), task_(task) {}
 
-  // `inputs` has the rows of the block's needs.
+  // `inputs` has the rows of the block's needs. The caller keeps the product.
   Future<Yield> Run(std::vector<Batch> inputs);
   const std::vector<float>& tile_seconds() const { return tile_seconds_; }
+  double fullness() const { return fullness_; }  // Of its answers, once it has run.
 
   void OnClaim(const Address& holder, const TileKeys& tiles) { delivery_.OnClaim(holder, tiles); }
   void OnDecline(const Address& holder, const TileKeys& tiles) { delivery_.OnDecline(holder, tiles); }
@@ -90,6 +93,7 @@ class Owner {
 
   Counters counters_;
   std::vector<float> tile_seconds_;
+  double fullness_ = 0;
   Scope scope_{context_.runtime};
 };
 

@@ -45,6 +45,7 @@ TileKey::Standing Parking::StandingOf(const Visit& visit) const {
 void Parking::AddTo(TileKeys& keys, uint64_t number, const Tile& tile, TileKey::Standing standing) const {
   TileKey& key = AddKey(keys, task_, tile.visit.stripe, number);
   key.set_queries(tile.visit.party->SizeAmong(span_->size()));
+  key.set_excluded_bytes(tile.visit.excluded_bytes);
   key.set_standing(standing);
   key.set_is_parked(standing != TileKey::SPARE);
 }

@@ -25,6 +25,7 @@ struct Ticket {
         stripe(key.stripe()),
         owner(std::move(owner)),
         queries(key.queries()),
+        excluded_bytes(key.excluded_bytes()),
         standing(key.standing()) {}
 
   TaskId task;
@@ -32,6 +33,7 @@ struct Ticket {
   uint32_t stripe;
   Address owner;
   uint32_t queries;  // 0 if the key does not say.
+  uint64_t excluded_bytes;
   TileKey::Standing standing;
   bool is_shared = false;  // Other workers hold its stripe too.
   bool rides = false;      // It waits for the elevator.

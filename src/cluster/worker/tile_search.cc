@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "join/crowding.h"
 #include "join/many_matches.h"
+#include "plan/status.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -23,9 +25,19 @@ std::optional<TileSearch::Outcome> TileSearch::Run(const Work& work, const Findi
   std::optional<TileInput> tile = input();
   if (!tile) return std::nullopt;
   tile->is_wanted = &is_wanted;
-  const Scored scored =
-      work.Score(*stripe, findings, StepAt(work.plan(), tickets.front().task.step).kind(), *tile);
   const bool is_joined = tickets.size() > 1;
+  Scored scored;
+  try {
+    scored = work.Score(*stripe, findings, StepAt(work.plan(), tickets.front().task.step).kind(), *tile);
+  } catch (const Error& error) {
+    if (!IsCrowdedError(error)) throw;
+    // Joined tiles may each fit alone.
+    if (is_joined) return std::nullopt;
+    TileResult result;
+    result.set_visit(tickets.front().visit);
+    *result.mutable_crowding() = ToFailure(error);
+    return Outcome{.results = {result}, .candidates = {Candidates::None(0)}};
+  }
   const auto positions = tile->queries.positions();
   // The search may have stopped early, which an owner can tell only from a whole one. So each goes alone.
   if (is_joined && AreCrowded(work.plan(), positions.size(), scored.candidates)) return std::nullopt;

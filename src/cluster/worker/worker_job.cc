@@ -61,8 +61,8 @@ WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, H
   const std::shared_ptr<Store> proving = WithInputSums(runtime.store(), orders.state_url(), orders.job_id());
   context_.store = {new GuardedStore(*proving, orders.state_url(), GuardedStore::Role::kWorker),
                     [proving](const GuardedStore* store) { delete store; }};
-  context_.split_block = [this](TaskId task) {
-    return assignments_.contains(task) && assignments_.at(task).Split();
+  context_.on_crowded = [this](TaskId task, const Error& error) {
+    return assignments_.contains(task) && assignments_.at(task).OnCrowded(context_, task, error);
   };
   Tick();
 }

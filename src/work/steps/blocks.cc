@@ -7,6 +7,7 @@
 #include "join/itinerary.h"
 #include "join/query_sample.h"
 #include "plan/folders.h"
+#include "plan/heritage.h"
 
 namespace nearjoin {
 namespace {
@@ -105,7 +106,7 @@ Role RoleOf(const Work& work, const Task& task, const Findings& findings) {
 }
 
 std::string WaypointUrl(const Plan& plan, const Step& step, const Partition& partition, const Rows& queries) {
-  uint64_t name = Hash(plan.approx().amendment().cause(), Hash(step.kind(), plan.stripes_name()));
+  uint64_t name = Hash(plan.amendment().cause(), Hash(step.kind(), plan.stripes_name()));
   for (const uint64_t fingerprint : partition.fingerprints()) name = Hash(fingerprint, name);
   for (const uint64_t position : queries.positions()) name = Hash(position, name);
   return WaypointFile(plan, name);
@@ -161,7 +162,7 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const F
     carry.set_is_whole(role.share == Role::kWhole);
     carry.set_is_further(step.kind() == Step::PROBE_FURTHER);
   } else if (step.kind() == Step::ANSWER_SAMPLE) {
-    yield = YieldOf(AnswersOf(plan, block));
+    yield.rows = AnswersOf(plan, block);
   }
   if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
     yield.receipt.set_queries(block.queries.size());
@@ -181,7 +182,20 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const F
   const uint64_t handed_on = step.writes_result() && yield.make_product ? findings.Deals() : 0;
   const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? findings.Deals() : 0;
   yield.receipt.set_balance(yield.receipt.balance() + (handed_on - taken_over) * Hash(task.index()));
-  return work.Keep(task, std::move(yield), findings);
+  return yield;
+}
+
+Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Findings& findings) {
+  Yield all = sets.front();
+  for (const Yield& set : std::span(sets).subspan(1)) AddAnswers(all.receipt, set.receipt);
+  // Each has the keys of the whole block.
+  *all.receipt.mutable_keys() = sets.front().receipt.keys();
+  if (all.rows) {
+    std::vector<Batch> answers(sets.size());
+    std::ranges::transform(sets, answers.begin(), &Yield::rows);
+    all = YieldOf(Concatenate(answers), std::move(all.receipt));
+  }
+  return work.Keep(task, std::move(all), findings);
 }
 
 Family BlockSteps() {

@@ -27,7 +27,10 @@ void DeleteWaypoints(const Work& work, const std::vector<std::string>& urls);
 
 WrittenPart WriteSlice(const Work& work, const Task& task, const Block& block, const ResultSlice& slice,
                        const std::vector<Batch>& carried, uint64_t attempt);
-// Ends a block's task, once the block has met every stripe of its step and has written any slices.
+// For all of a block or a set of its queries, once they have met every stripe of the step and any slices are
+// written.
 Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Findings& findings);
+// Ends a block's task with what CloseBlock gave for each set, and keeps its product.
+Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Findings& findings);
 
 }  // namespace nearjoin

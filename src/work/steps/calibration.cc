@@ -30,7 +30,7 @@ void AddAnswersOnStripes(Plan& plan) {
   const uint64_t rows =
       std::min<uint64_t>(SpanRowsIn(plan, Step::ANSWER_SAMPLE),
                          std::max({kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows,
-                                   plan.approx().amendment().sampled_queries() / kBlocksOfLargeSample}));
+                                   plan.amendment().sampled_queries() / kBlocksOfLargeSample}));
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   AddSweep(plan, Step::ANSWER_SAMPLE, blocks,
@@ -70,7 +70,7 @@ std::optional<Amendment> AmendmentFor(const TaskRun& task, const std::string& re
     return amendment;
   }
   // A finding that workers know has counted already.
-  if (!task.input() || plan.approx().amendment().runs_exactly()) return std::nullopt;
+  if (!task.input() || plan.amendment().runs_exactly()) return std::nullopt;
   amendment.set_cause(reason);
   amendment.set_sampled_queries(EnlargedSample(plan, task.input()));
   if (amendment.sampled_queries() > 0) return amendment;

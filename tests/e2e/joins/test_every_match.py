@@ -120,9 +120,11 @@ def test_verify_misses_no_match(nearjoin, tmp_path):
     nearjoin.run("verify", *options, *ALL, code=WRONG_RESULT)
 
 
-def test_a_crowded_block_in_passes_is_refused_until_blocks_are_smaller(nearjoin, tmp_path):
+def test_a_crowded_block_in_passes_makes_the_blocks_smaller(nearjoin, tmp_path):
     join = write_inputs(tmp_path, crowd(1000, 1000, seed=1), crowd(4000, 2000, seed=2), row_group_size=2000)
-    join += [*ALL, "--min-score", 0.9, "--passes", 2, "--threads", 1, *UNFORESEEN]
-    assert "--block-rows" in run_within(nearjoin, 200, *join, code=USAGE).stderr
-    report = json.loads(run_within(nearjoin, 200, *join, "--block-rows", 10, "--json").stdout)
+    join += [*ALL, "--min-score", 0.9]
+    plan = ["--passes", 2, "--threads", 1, *UNFORESEEN]
+    report = json.loads(run_within(nearjoin, 200, *join, *plan, "--json").stdout)
+    assert report["block_rows"] < 250
     assert report["result_rows"] == 2_000_000
+    nearjoin.run("verify", *join[1:], "--sample", 20)

@@ -155,17 +155,19 @@ def test_few_queries_that_each_exclude_most_of_the_base(nearjoin, tmp_path):
     assert read_rows(tmp_path / "out") == brute_force(make_table(queries), make_table(base).slice(300_000), 3)
 
 
-def test_pairs_that_crowd_on_one_block_are_refused_where_they_do_not_fit(nearjoin, tmp_path):
+def test_pairs_that_crowd_on_one_block(nearjoin, tmp_path):
     rng = np.random.default_rng(7)
     queries, base = (rng.standard_normal((rows, 8), np.float32) for rows in (50_000, 20_010))
     join = join_excluding(tmp_path, queries, base, excluders=400, excluded=20_000)
 
-    error = nearjoin.run(*join, "--memory", f"{LIMIT_MIB}M", code=USAGE).stderr
-    assert "the pairs that --exclude lists for a few queries take more than" in error
+    _, peak = run_measured(nearjoin, *join, "--memory", f"{LIMIT_MIB}M")
 
-    nearjoin.run(*join, "--memory", "4G")
+    assert peak <= LIMIT_MIB
     rows = read_table(tmp_path / "out")
     assert pc.min(rows.filter(pc.field("query_id") < 400)["base_id"]).as_py() >= 20_000
+    digest = nearjoin.json("digest", tmp_path / "out")
+    nearjoin.run(*join, "--memory", "4G")
+    assert nearjoin.json("digest", tmp_path / "out") == digest
 
 
 @streamed_or_kept
@@ -188,11 +190,12 @@ def test_long_ids_that_crowd_in_one_read_are_refused_where_they_do_not_fit(nearj
     assert sorted(read_table(tmp_path / "out")["base_id"].to_pylist()) == ids[5000:5010]
 
 
-def test_a_long_id_that_every_query_finds_is_refused_where_it_does_not_fit(nearjoin, tmp_path):
+def test_a_long_id_that_every_query_finds(nearjoin, tmp_path):
     ids = ["x" * 100_000, *map(str, range(1, 50_000))]
     base = make_table(np.where(np.arange(len(ids))[:, None] == 0, 1.0, -1.0) * np.ones(4), pa.array(ids))
     inputs = write_inputs(tmp_path, make_table(np.ones((2000, 4))), base, row_group_size=10_000)
 
-    error = nearjoin.run(*inputs, "-k", 1, "--memory", f"{LIMIT_MIB}M", "--threads", 2, code=USAGE).stderr
+    _, peak = run_measured(nearjoin, *inputs, "-k", 1, "--memory", f"{LIMIT_MIB}M", "--threads", 2)
 
-    assert "the long base ids among one block's neighbours take more than" in error
+    assert peak <= LIMIT_MIB
+    assert read_table(tmp_path / "out")["base_id"].to_pylist() == ids[:1] * 2000

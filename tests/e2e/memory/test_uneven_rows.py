@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE
+from harness import INPUT
 from oracle import brute_force, make_table, read_rows, read_table
 from peaks import PLANS, noise, run_within, streamed_or_kept, texts
 
@@ -88,9 +88,11 @@ def test_a_long_id_that_every_query_finds_beside_long_carried_text(nearjoin, tmp
     )
     join = write_join(tmp_path, make_table(np.ones((20_000, 4))), base)
 
-    refusal = run_within(nearjoin, 250, *join, "--base-columns", "text", "-k", 1, code=USAGE)
+    run_within(nearjoin, 250, *join, "--base-columns", "text", "-k", 1)
 
-    assert "the long base ids among one block's neighbours take more than" in refusal.stderr
+    result = read_table(tmp_path / "out")
+    assert sorted(result["query_id"].to_pylist()) == list(range(20_000))
+    assert result["base_id"].unique().to_pylist() == base["id"][:1].to_pylist()
 
 
 def test_one_block_has_all_the_room_for_long_ids(nearjoin, tmp_path):
