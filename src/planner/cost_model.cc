@@ -109,12 +109,12 @@ class Model {
       Consider({workers}, best);
       for (const bool values_on_scratch : {false, true})
         Consider({.workers = workers, .exchanges_base = true, .values_on_scratch = values_on_scratch}, best);
-      if (shape_.lists > 0) Consider(Swept(workers, /*exchanges_base=*/true), best);
+      if (shape_.lists > 0)
+        Consider(
+            {.workers = workers, .exchanges_base = true, .values_on_scratch = true, .has_elevator = true},
+            best);
       if (is_tuned || workers < kFewestWorkersToThin) break;
     }
-    // Stripes of chunks need half the scratch, since no reader keeps their rows.
-    if (shape_.lists > 0 && !best.swept && !best.other)
-      Consider(Swept(fleet_.workers(), /*exchanges_base=*/false), best);
     // A job that fits in memory writes no scratch.
     const bool has_one_pass = best.other && best.other->layout.passes() == 1;
     if (!best.swept || (has_one_pass && !best.other->layout.values_on_scratch())) return best.other;
@@ -134,10 +134,6 @@ class Model {
     std::optional<Prediction> other;
   };
 
-  static Arrangement Swept(uint32_t workers, bool exchanges_base) {
-    return {workers, /*copies=*/1, exchanges_base, /*values_on_scratch=*/true, /*has_elevator=*/true};
-  }
-
   // An elevator gains from open queries, from codes that stay, and from large stripes. All three want the
   // memory that the usual layout leaves, so this tries each mix.
   Prediction WithElevator(Prediction best) const {
@@ -151,9 +147,12 @@ class Model {
         keeps_stripes ? usual.stripes() : std::min(usual.stripes(), kStripesOfLoneCopies * workers);
     for (uint32_t stripes = usual.stripes(); stripes >= fewest;
          stripes = stripes * 7 / 8 / workers * workers) {
-      Arrangement arrangement = Swept(workers, usual.exchanges_base());
-      arrangement.copies = usual.copies();
-      arrangement.stripes = stripes;
+      const Arrangement arrangement{workers,
+                                    usual.copies(),
+                                    /*exchanges_base=*/true,
+                                    /*values_on_scratch=*/true,
+                                    /*has_elevator=*/true,
+                                    stripes};
       for (double open = most_open;; open *= kOpenStep) {
         // The room for a deal by the sample is worth more than any of the three.
         if (auto fitted = FitElevator(arrangement, open);

@@ -443,21 +443,16 @@ struct Placer : MemoryBudget {
     layout.set_piece_rows(SizeOf("piece", 16, layout.piece_rows()));
   }
 
-  uint32_t AskedPasses() const { return std::clamp(tuning.passes(), 1U, kMaxPasses); }
-
   // With two stripes on each worker, a busy stripe's holders can leave their other stripes to other workers.
   // Those do the same in turn, so the load evens out over the whole fleet.
   uint64_t StripesOf(const Arrangement& arrangement, uint32_t passes) const {
     const auto [workers, copies, exchanges_base, values_on_scratch, has_elevator, stripes] = arrangement;
     if (stripes > 0) return stripes;
-    // A join that probes holds the stripes of all the passes that were asked for at once.
-    const uint64_t folded = shape.lists > 0 ? AskedPasses() : 1;
-    if (tuning.stripes() > 0) return folded * tuning.stripes();
+    if (tuning.stripes() > 0) return tuning.stripes();
     const uint64_t step =
         copies == workers ? 1 : (exchanges_base && copies == 1 ? kStripesOfLoneCopies : 2) * workers / copies;
-    if (!values_on_scratch) return folded * step * fineness;
-    return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * thrift * kBuildingShare),
-                   folded * step);
+    if (!values_on_scratch) return step * fineness;
+    return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * thrift * kBuildingShare), step);
   }
 
   // Reads that would be too large for these workers are cut anew, and what rests on them is not inherited.
@@ -547,8 +542,8 @@ struct Placer : MemoryBudget {
          (shape.queries > 0 && shape.base_rows > 0 && PaysInPlan("grouped queries", has_many_queries)));
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
-    const uint32_t fewest_passes = shape.lists > 0 ? 1 : AskedPasses();
-    const uint32_t most_passes = shape.lists > 0                      ? 1
+    const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);
+    const uint32_t most_passes = has_elevator                         ? 1
                                  : copies == 1 || tuning.copies() > 0 ? kMaxPasses
                                                                       : fewest_passes;
     for (uint32_t passes = std::max(fewest_passes, shape.like.passes);
@@ -573,8 +568,7 @@ struct Placer : MemoryBudget {
 std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement& arrangement) {
   Placer placer{budget};
   auto usual = placer.Place(arrangement);
-  if (budget.shape.lists > 0 ? usual.has_value() : !usual || usual->passes() == 1 || arrangement.workers == 1)
-    return usual;
+  if ((usual ? usual->passes() == 1 : !arrangement.has_elevator) || arrangement.workers == 1) return usual;
   if (!arrangement.values_on_scratch) {
     // A worker has room for one stripe more than its share, so smaller ones leave more for the base.
     for (placer.fineness = 2; placer.fineness <= 4; placer.fineness *= 2) {
