@@ -119,6 +119,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The data path: change it in place, or build a second one?](data-path.md)
 - [Dealing stripes from samples](deal-from-samples.md)
 - [Stripes as logs, and sweeps over them](sweeps.md)
+- [What the new data path does not replace](what-stays.md)
 - [Inboxes: the queries travel while the base is read](inboxes.md)
 - [Streaming past a small table](small-tables.md)
 - [Paying for matches, and `-k all`](every-match.md)
