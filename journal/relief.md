@@ -44,6 +44,21 @@ A fifth of the full job, **simulated** on 120 uneven workers with 24 hot stripes
 
 Reading the lost quarter again takes 60 s of that. Offering each parked tile to all copies, and not to one, gave nothing among 24 workers: 201 s against 197, over four seeds.
 
+## A slow holder in a short job
+
+Where blocks come in waves or in passes, a slow holder's queue is short, and each pass forgets what the last one showed. So the rule made one copy or none, and the job took twice its floor.
+But a worker already reports how much of the CPU time that it wants it gets. While most blocks are to come, one that lacks 1.75 times what the median does has its predicted loads raised by as much, and the same rule then copies its stripes.
+
+These are **measured** seconds for 1M x 3M x 128 on six workers, on a busy machine. One runs for a third of the time. The floor is the undisturbed time on the cores that were there.
+
+| Layout | Undisturbed | Before | Now | Over the floor: before, now |
+|---|---|---|---|---|
+| Three passes, in 400 MiB | 16.3, 15.9 | 31.3, 30.5 | 24.4, 22.4 | 1.7, 1.3 |
+| An elevator, in 600 MiB | 8.1, 9.4 | 20.1, 16.5 | 14.5, 13.6 | 1.9, 1.4 |
+| EXACT on eight workers, **simulated**, three seeds | 23.4, 26.7, 27.5 | 27.9, 39.0, 32.9 | 26.0, 28.4, 28.5 | 1.18, 0.98 |
+
+I also let it act during the reading. That changed nothing in a 25th of the full job, simulated on 24 workers, where such a worker costs 0 to 2% anyway, so it was not kept. A CPU that is merely of a slower kind does not show in this measure.
+
 ## A slow reader
 
 After the loss in the full job, each repair waited 150 s for one machine, whose chunks were then read again in 15 s. Now, if at most an eighth of the readers stay swamped for twice a read's time while a stripe is missing,

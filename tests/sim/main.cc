@@ -48,6 +48,7 @@ int Measure(const Scale& scale, const std::string& only) {
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
                             {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25},
+                            {"one has a third of a core", Blow::kThrottleWorker, 0},
                             {"the store is 10x slow", Blow::kSlowStore, 0}};
   std::erase_if(trials, [&](const Trial& trial) {
     return trial.blow != Blow::kNone && !only.empty() &&

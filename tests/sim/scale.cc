@@ -54,6 +54,9 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
     case Blow::kSlowWorker:
       world.at(workers.front()).speed /= 10;
       break;
+    case Blow::kThrottleWorker:
+      world.at(workers.front()).Throttle(3);
+      break;
     case Blow::kThrottleQuarter:
       for (const Address& worker : std::span(workers).first(workers.size() / 4))
         world.at(worker).Throttle(10);

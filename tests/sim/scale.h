@@ -46,6 +46,7 @@ enum class Blow {
   kKillLeader,
   kPauseWorker,
   kSlowWorker,
+  kThrottleWorker,  // To a third of its CPU time, which is too much for it to sit out.
   kThrottleQuarter,
   kSlowStore,
   kCutStore,    // Of one worker.

@@ -294,6 +294,24 @@ TEST_F(Simulator, OnlyTheSearchFollowsTheLastReadOfAJoinThatProbes) {
   EXPECT_LT(end_of("loading the base"), end_of("reading the base") + 3);
 }
 
+// Its share of the cores is 9%.
+TEST_F(Simulator, AHolderWithAThirdOfItsCoreCostsLittleMoreThanItsShareWhereBlocksComeInWaves) {
+  Scale scale{.workers = 8, .queries = 60'000, .base_rows = 4'000'000};
+  scale.tuning.set_stripes(24);
+  scale.tuning.set_copies(1);
+  scale.tuning.set_block_rows(256);
+  double calm = 0;
+  double throttled = 0;
+  for (scale.seed = 1; scale.seed <= 3; ++scale.seed) {
+    const Figures figures = RunAtScale(scale, Blow::kThrottleWorker);
+    ASSERT_EQ(figures.failure, "");
+    EXPECT_EQ(figures.sat_out, 0);
+    throttled += figures.seconds;
+    calm += RunAtScale(scale).seconds;
+  }
+  EXPECT_LT(throttled, 1.18 * calm);
+}
+
 TEST_F(Simulator, AThrottledQuarterCostsLittleMoreThanADeadOne) {
   Scale scale{.workers = 16, .queries = 200'000, .base_rows = 4'000'000};
   scale.tuning.set_stripe_by(Tuning::LISTS);

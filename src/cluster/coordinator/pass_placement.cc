@@ -91,7 +91,9 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
   for (const Address& worker : job_.crew.members()) {
     const Heartbeat& says = job_.crew.HeartbeatOf(worker);
     backlogs.workers[worker] = {{says.waits().begin(), says.waits().end()},
-                                says.underused() && !is_store_busy};
+                                says.underused() && !is_store_busy,
+                                std::max<double>(says.cores().measure(), 1),
+                                !says.cores().complaint().empty()};
   }
   for (const uint32_t stripe : copies_->Relieve(backlogs, now))
     job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));

@@ -27,11 +27,20 @@ constexpr double kLoadStep = 1.02;
 constexpr double kTolerablePrediction = 1.15;
 constexpr double kTolerableBacklog = 1.25;
 constexpr double kLeastGain = 0.04;  // Of the time that is left.
+// A holder is slow from the first of these on, and is weighed again once it has grown worse by the second.
+constexpr double kLeastSlowness = 1.75;
+constexpr double kSlownessStep = 1.25;
 constexpr double kBusyShareOfIdle = 0.5;
 constexpr size_t kFewLoading = 16;   // One worker in so many.
 constexpr double kFewestGroups = 3;  // For each worker, if no shared stripe evens out their loads.
 constexpr uint32_t kMostCopiesInShortLives = 3;
 constexpr int kEasingRounds = 6;
+
+double MedianOf(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
 
 }  // namespace
 
@@ -73,6 +82,7 @@ void StripeCopies::Remove(const Address& worker) {
   retiring_.erase(worker);
   if (const auto joined = joined_at_.extract(worker)) leaver_joined_at_ = joined.mapped();
   changed_.erase(worker);
+  slowness_.erase(worker);
   worst_ends_.erase(worker);
   ++version_;
   needs_repair_ = true;
@@ -325,11 +335,26 @@ void StripeCopies::Ease(WorkLeft& left, std::vector<uint32_t> indices, Terms& te
   }
 }
 
+void StripeCopies::NoteSlowness(const Backlogs& backlogs) {
+  if (backlogs.blocks_to_come < 1) return;
+  std::vector<double> all;
+  for (const Address& worker : held_ | std::views::keys) all.push_back(backlogs.workers.at(worker).slowness);
+  const double usual = MedianOf(std::move(all));
+  for (const Address& worker : held_ | std::views::keys) {
+    const Backlogs::OfWorker& says = backlogs.workers.at(worker);
+    const double least = slowness_.contains(worker) ? kSlownessStep * slowness_.at(worker) : kLeastSlowness;
+    if (!says.lacks_cpu || says.slowness < least * usual) continue;
+    slowness_[worker] = says.slowness / usual;
+    needs_repair_ = true;
+  }
+}
+
 bool StripeCopies::EasePredictedLoads(double now) {
   const double scale = static_cast<double>(held_.size()) / std::reduce(loads_.begin(), loads_.end());
   WorkLeft left(copies_.size());
   for (const auto& [worker, held] : held_) {
-    for (const uint32_t index : held) left.Add(worker, index, scale * loads_[index]);
+    const double slowness = slowness_.contains(worker) ? slowness_.at(worker) : 1;
+    for (const uint32_t index : held) left.Add(worker, index, scale * slowness * loads_[index]);
   }
   left.EvenOut();
   Terms terms{.late = kTolerablePrediction, .least_gain = kLeastGain};
@@ -402,9 +427,7 @@ void StripeCopies::RelieveBacklogs(const Backlogs& backlogs, Terms& terms, doubl
   left.EvenOut();
   std::vector<double> ends;
   for (const Address& worker : held_ | std::views::keys) ends.push_back(left.Of(worker));
-  const auto usual = ends.begin() + (std::ssize(ends) - 1) / 2;
-  std::ranges::nth_element(ends, usual);
-  terms.late = kTolerableBacklog * *usual + kLoadPatienceSeconds + terms.cost;
+  terms.late = kTolerableBacklog * MedianOf(std::move(ends)) + kLoadPatienceSeconds + terms.cost;
 
   std::vector<uint32_t> behind;
   double end = 0;
@@ -427,6 +450,7 @@ void StripeCopies::RelieveBacklogs(const Backlogs& backlogs, Terms& terms, doubl
 
 std::vector<uint32_t> StripeCopies::Relieve(const Backlogs& backlogs, double now) {
   if (!is_loading_ || held_.empty()) return {};
+  NoteSlowness(backlogs);
   // Loads slow their sources and takers, so many at once would make as many new backlogs.
   Terms terms{
       .cost = relief_seconds_,

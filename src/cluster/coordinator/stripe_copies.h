@@ -43,6 +43,8 @@ class StripeCopies {
     struct OfWorker {
       std::map<uint32_t, double> waits;  // As in Heartbeat.
       bool is_idle = false;
+      double slowness = 1;     // The CPU time that it has had work for, over what it got.
+      bool lacks_cpu = false;  // That has lasted.
     };
     std::map<Address, OfWorker> workers;
     double blocks_to_come = 0;  // For each that is open.
@@ -102,6 +104,9 @@ class StripeCopies {
                          const std::function<bool(double start)>& pays);
   // The rule. The stripes that end last go first, and each may get twice its copies.
   void Ease(WorkLeft& left, std::vector<uint32_t> indices, Terms& terms, double now);
+  // While most blocks are yet to open, queues show little of the work. So a holder that then gets far less
+  // CPU time than most has its predicted loads raised.
+  void NoteSlowness(const Backlogs& backlogs);
   bool EasePredictedLoads(double now);
   double LateLoadSeconds() const;
   // It is loading, and not yet given up.
@@ -118,6 +123,7 @@ class StripeCopies {
   std::map<uint32_t, std::vector<uint32_t>> groups_;  // Of each index.
   std::map<Address, std::set<uint32_t>> held_;
   std::map<Address, std::set<uint32_t>> retiring_;
+  std::map<Address, double> slowness_;  // Of slow holders at their worst, against the median worker.
   std::map<Address, double> worst_ends_;
   std::map<uint32_t, double> behind_since_;  // By index.
   std::set<Address> changed_;

@@ -309,6 +309,29 @@ TEST_F(EightHolders, AShortQueueCountsForAllTheBlocksToComeButOnlyIdleWorkersHav
   EXPECT_THAT(StripesOf(placement_, "w5"), testing::SizeIs(3));
 }
 
+TEST_F(EightHolders, OneThatAloneLacksCpuTimeGetsCopiesWhileMostBlocksAreToCome) {
+  FinishLoads(placement_, 0);
+  Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  const auto copies_after_a_look = [&] {
+    placement_.Relieve(backlogs, 100);
+    placement_.Repair(100);
+    return placement_.reloads();
+  };
+  backlogs.blocks_to_come = 3;
+  for (auto& says : backlogs.workers | std::views::values) says = {.slowness = 3, .lacks_cpu = true};
+  EXPECT_EQ(copies_after_a_look(), 0) << "all are as slow";
+  backlogs.workers["w3"] = {.slowness = 9};
+  EXPECT_EQ(copies_after_a_look(), 0) << "it may be a moment's";
+  backlogs.workers["w3"].lacks_cpu = true;
+  backlogs.blocks_to_come = 0.5;
+  EXPECT_EQ(copies_after_a_look(), 0) << "the queues can tell";
+  backlogs.blocks_to_come = 3;
+  const uint32_t copies = copies_after_a_look();
+  for (const uint32_t stripe : StripesOf(placement_, "w3")) EXPECT_GT(Copies(placement_)[stripe], 1);
+  backlogs.workers["w3"].slowness = 10;
+  EXPECT_EQ(copies_after_a_look(), copies);
+}
+
 TEST_F(EightHolders, ALoadIsLateOnceItHasOutlastedMostOthersAndTheReading) {
   const std::vector<uint32_t> stuck = StripesOf(placement_, "w3");
   EXPECT_THAT(Relieve(placement_, seconds_, 200), IsEmpty());
