@@ -25,7 +25,8 @@ inline uint64_t MostInboxBytes(uint64_t worker_bytes) { return 3 * worker_bytes;
 // What an inbox with so much scratch may take of a worker's memory: for queries that are yet to be written,
 // and for the probes and floors of all.
 inline uint64_t MemoryOfInbox(uint64_t scratch_bytes, uint64_t worker_bytes) {
-  return std::min(48 * kMiB, worker_bytes / 16) + std::min(scratch_bytes, MostInboxBytes(worker_bytes)) / 32;
+  return std::max(std::min(48 * kMiB + scratch_bytes / 32, worker_bytes / 16),
+                  std::min(scratch_bytes, MostInboxBytes(worker_bytes)) / 32);
 }
 
 // One search for several tiles of one job. Their queries probe.

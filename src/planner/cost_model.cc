@@ -85,9 +85,9 @@ constexpr uint32_t kFewestWorkersToThin = 32;
 constexpr double kStopsWithCodes = 3;
 constexpr double kStopsWithoutCodes = 5;
 constexpr double kSieveCodePerValue = 1.4e-9;
-constexpr double kRegionsOfHolder = 2;  // A query goes to it once, and most of its stripes are neighbours.
+constexpr double kOpenShares = 4.0 / 3;  // Some workers own more blocks than others, or those of lost ones.
+constexpr double kRegionsOfHolder = 2;   // A query goes to it once, and most of its stripes are neighbours.
 constexpr double kOpenStep = 0.8;
-constexpr double kInboxSlack = 1.25;  // Some holders get more visits than others.
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
@@ -172,22 +172,13 @@ class Model {
     return layout.most_workers() > 0 ? layout.most_workers() : fleet_.workers();
   }
 
-  // What the inboxes decline is offered a few tiles at a time. With many stripes, each few would take a stop.
-  uint64_t MostOpenQueries(const Layout& layout) const {
-    if (WorkersOf(layout) == 1 || layout.stripes() <= kTilesInFlight) return UINT64_MAX;
-    const double fitting = layout.inbox_bytes() / (Visits(layout) * shape_.query_bytes());
-    // A second wave costs more than the few tiles that the busiest holders would decline.
-    return fitting * WorkersOf(layout) >= shape_.queries ? fitting : fitting / kInboxSlack;
-  }
-
   // The tables give way to the blocks.
   std::optional<Layout> FitElevator(const Arrangement& arrangement, uint64_t open_queries) const {
     MemoryBudget for_tables = memory_;
     for (uint64_t lent = 0;;) {
       auto placed = PlaceTables(for_tables, arrangement);
       if (!placed || !SizeBlocks(*placed, arrangement.workers)) return std::nullopt;
-      const uint64_t needed = OpenMore(memory_, std::min(open_queries, MostOpenQueries(*placed)), *placed) +
-                              RecordBytes(memory_, *placed);
+      const uint64_t needed = OpenMore(memory_, open_queries, *placed) + RecordBytes(memory_, *placed);
       if (needed <= lent) return placed;
       if (needed >= memory_.holding_bytes) return std::nullopt;
       lent = needed;

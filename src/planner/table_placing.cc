@@ -271,8 +271,7 @@ struct Placer : MemoryBudget {
 
   uint64_t WantedInboxBytes(const Layout& layout, uint32_t workers) const {
     const uint64_t share = DivideUp(shape.queries, workers);
-    const double visits =
-        std::max<double>(kInboxCopies, std::ceil(kOpenShares * shape.RegionsProbed(layout.stripes())));
+    const double visits = std::max<double>(kInboxCopies, std::ceil(shape.RegionsProbed(layout.stripes())));
     // On scratch a query is kept once for each stripe that it visits, and in memory once for the holder.
     const uint64_t queries =
         layout.has_elevator()

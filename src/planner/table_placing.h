@@ -9,8 +9,6 @@ namespace nearjoin {
 
 // With so many stripes each, the workers still have equal shares once a quarter of them are lost.
 inline constexpr uint32_t kStripesOfLoneCopies = 3;
-// Some workers own more blocks than others, or those of lost ones.
-inline constexpr double kOpenShares = 4.0 / 3;
 
 // The choices from which the rest of a layout follows.
 struct Arrangement {

@@ -115,7 +115,7 @@ TEST(CostModel, OnlyManyQueriesThatProbeGetAnElevator) {
   EXPECT_FALSE(Predict(shape, fleet, {}).layout.has_elevator());
 }
 
-TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndOpensNoMoreThanItsInboxesTake) {
+TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndGetsALargeInbox) {
   for (const double probes : {200, 370, 700}) {
     for (const uint64_t mebibytes : {2900, 3050, 3200}) {
       SCOPED_TRACE(std::format("{} probes, {} MiB", probes, mebibytes));
@@ -127,10 +127,7 @@ TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndOpensNoMoreThanItsInboxesTake
       shape.seeks = true;
       const Layout layout = Predict(shape, fleet, {}).layout;
       ASSERT_TRUE(layout.has_elevator());
-      const double open =
-          (layout.blocks_per_worker() - 1.0) * layout.block_rows();  // The last is rounded up.
-      EXPECT_LE(open * shape.RegionsProbed(layout.stripes()) * shape.query_bytes(), layout.inbox_bytes());
-      EXPECT_GT(open, 40'000);
+      EXPECT_GT(layout.inbox_bytes(), 6000 * kMiB);
     }
   }
 }
