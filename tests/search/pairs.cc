@@ -86,6 +86,7 @@ std::vector<Shortcut> Shortcuts() {
           {"inbox on scratch", kProbing},
           {"joined tiles", kProbing},
           {"no floors", kProbing},
+          {"raised floors", kProbing},
           {"returned tiles", kProbing},
           {"early blocks", kProbing, {"--nprobe"}},
           {"rerouted blocks", kProbing, {"--nprobe"}},

@@ -477,7 +477,7 @@ Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) 
   const SmallParcels parcels(seed);
   Verdict verdict = Scenario(seed, trace, only).Run();
   for (const char* way : {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles",
-                          "no floors", "returned tiles", "taking over"}) {
+                          "no floors", "raised floors", "returned tiles", "taking over"}) {
     if (parcels.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
   }
   return verdict;

@@ -28,7 +28,7 @@ TEST_F(Simulator, NoSeedBreaksAPromise) {
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
   for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED",
                              "early blocks", "rerouted blocks", "inbox on scratch", "joined tiles",
-                             "no floors", "returned tiles", "taking over"}) {
+                             "no floors", "raised floors", "returned tiles", "taking over"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }

@@ -178,6 +178,7 @@ Future<Round> Owner::Travel() {
       std::ranges::move(std::exchange(away_, {}), std::back_inserter(visits));
       ArrangeVisits();
     }
+    parking.RaiseFloors();
     if (ends_round) co_return std::move(next);
     merged_ += results->size();
   }

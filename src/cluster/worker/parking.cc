@@ -19,6 +19,8 @@ constexpr double kSpareSeconds = 0.5;
 // Nor is one with fewer queries, whose messages cost more than its share of a joined search.
 constexpr uint64_t kFewestSpareQueries = 64;
 constexpr double kFarBehind = 2;
+// Floors are first raised once this share of the visitors is answered. See journal/text-at-full-size.md.
+constexpr double kFirstRaiseShare = 1.0 / 8;
 // A block that hears nothing reminds its holders after this long, plus a share of its tiles' wait.
 constexpr double kRemindSeconds = 1;
 constexpr double kRemindShare = 0.25;
@@ -133,7 +135,7 @@ Detached Parking::Ship(uint64_t parcel, Address holder) {
   }
   const auto members = std::make_shared<const std::vector<uint32_t>>(MembersOfAny(*span_, parties));
   if (std::ranges::count(keys.keys(), TileKey::FLOORLESS, &TileKey::standing) > 0)
-    parcels_.at(parcel).floorless = *members;
+    parcels_.at(parcel).members = *members;
   const uint64_t row_bytes = DivideUp(BytesToCopy(span_->queries().batch), span_->size());
   const size_t step = DivideUp(
       SizeOf("piece", 256, std::min(kPieceBytes, context_.plan().worker_bytes() / kMemoryPerPiece + 1)),
@@ -181,6 +183,8 @@ Future<bool> Parking::Deliver(uint64_t parcel, Address holder, std::function<Que
 
 void Parking::GiveFloors() {
   awaits_floors_ = false;
+  visitors_ = tiles_.size();
+  answered_visitors_ = 0;
   for (const auto& [number, tile] : tiles_) {
     if (tile.holder == context_.runtime.address() && tile.visit.place == Visit::kAway)
       AddTo(offers_[tile.holder], number, tile, TileKey::VISITOR);
@@ -191,13 +195,22 @@ void Parking::GiveFloors() {
   Post();
 }
 
+void Parking::RaiseFloors() {
+  const size_t answered = visitors_ - std::min(visitors_, tiles_.size());
+  if (awaits_floors_ || answered <= 2 * answered_visitors_ || answered < kFirstRaiseShare * visitors_) return;
+  answered_visitors_ = answered;
+  for (const auto& [parcel, shipment] : parcels_) {
+    NoteShortcut("raised floors", shipment.is_parked && !shipment.members.empty());
+    if (shipment.is_parked) SendFloors(parcel);
+  }
+}
+
 void Parking::SendFloors(uint64_t parcel) {
-  Shipment& shipment = parcels_.at(parcel);
-  if (shipment.floorless.empty()) return;
+  const Shipment& shipment = parcels_.at(parcel);
+  if (shipment.members.empty()) return;
   PeerMessage message;
   message.mutable_floors()->set_parcel(parcel);
-  Floors& floors = *message.mutable_floors()->mutable_floors() =
-      span_->FloorsFor(std::exchange(shipment.floorless, {}));
+  Floors& floors = *message.mutable_floors()->mutable_floors() = span_->FloorsFor(shipment.members);
   floors.clear_own_lists();
   context_.peers.Send(tiles_.at(shipment.tiles.front()).holder, std::move(message));
 }

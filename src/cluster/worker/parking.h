@@ -7,8 +7,8 @@
 //   reminded. Delivery goes on with it.
 // - It is returned, since its holder declines it or is lost. It is then a visit like any other.
 //
-// Tiles that go away are parked without floors, and get them once those at home are answered. No row depends
-// on whether they come.
+// Tiles that go away are parked without floors, and get them once those at home are answered. They get higher
+// ones a few times while they wait. No row depends on whether any come.
 #pragma once
 
 #include <functional>
@@ -48,6 +48,8 @@ class Parking {
   void Park(std::vector<Visit>& visits);
   bool awaits_floors() const { return awaits_floors_; }
   void GiveFloors();
+  // After a merge. It sends them again each time that the answered tiles have doubled.
+  void RaiseFloors();
 
   // By their numbers.
   const std::map<uint64_t, Tile>& tiles() const { return tiles_; }
@@ -67,7 +69,7 @@ class Parking {
  private:
   struct Shipment {
     std::vector<uint64_t> tiles;
-    std::vector<uint32_t> floorless;  // Its members, while its holder lacks their floors.
+    std::vector<uint32_t> members;  // Empty if it took their floors along.
     bool is_parked = false;
   };
 
@@ -98,6 +100,8 @@ class Parking {
   std::map<uint64_t, Shipment> parcels_;  // Each has a tile here.
   std::vector<Visit> returned_;
   bool awaits_floors_ = false;
+  size_t visitors_ = 0;           // The tiles that were here when they got their floors,
+  size_t answered_visitors_ = 0;  // and how many of those had gone by the latest floors.
   double answered_at_ = 0;
   std::map<Address, double> reminded_;  // Those that have not been heard since, and when.
   uint64_t holders_version_ = context_.routes().holders_version();
