@@ -61,7 +61,10 @@ void ServeTheDoubtful(const SecondRound& sample, double recall, bool spill, Prob
   // A small group would hide among the others.
   for (; count >= kFewestInGroup / 2; count /= 2) {
     const double shortfall = recall - MeanRecall(sample, queries.first(count), rule);
-    if (shortfall > 0) Serve(sample, queries.first(count), recall, rule, spill ? shortfall : 1);
+    // The most doubtful queries of ordinary data miss about twice what the recall lets go, and a margin for
+    // them would be dear. So only what a group misses beyond that earns one.
+    const double most_margin = spill ? shortfall : 2 * std::max(0.0, shortfall - (1 - recall));
+    if (shortfall > 0) Serve(sample, queries.first(count), recall, rule, most_margin);
   }
 }
 

@@ -15,7 +15,7 @@ namespace {
 constexpr double kTolerance = 0.005;
 constexpr double kStandardErrors = 3;
 constexpr double kTightSpread = 0.25;  // Of the median list's.
-constexpr double kSignificant = 2.5;   // Standard errors.
+constexpr double kSignificant = 4;     // Standard errors, for the best of hundreds of cuts.
 
 // The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
 std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_and_recalls) {
