@@ -75,7 +75,7 @@ So a query goes to about 50 holders and 70 stripes. A worker would ship about 9 
 
 | Change | Its own effect |
 |---|---|
-| Routers share the seeker's packed centroids | 98 MB less for each router. On 3,050 MiB the plan has 3,600 stripes, not 4,200 |
+| Routers share the seeker's packed centroids | 98 MB less for each router. That pays for the larger inbox |
 | An elevator that is predicted to be quicker is taken, in however many waves | The job had its elevator at the 370 probes that the glance expects. At 700 it lost it on some sizes of memory, to a layout that was priced a fifth slower |
 | The inbox follows the expected visits | It had room for 20 visits a query, or 4 GB. Twice that can now travel while the base is read. Not timed |
 | **A block sends its floors again** once an eighth, a quarter and half of its visitors are answered | On the four workers, 44 rows come back for a query in place of 52. Multiplying and scoring take a tenth less, beside the count |
