@@ -1,34 +1,14 @@
 #include "join/running_answers.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <utility>
 
-#include "base/count_up.h"
-#include "exchange/product.h"
 #include "join/many_matches.h"
 #include "join/score_bounds.h"
 #include "plan/spec.h"
 
 namespace nearjoin {
 namespace {
-
-absl::flat_hash_set<uint64_t> PositionsOf(const Candidates& best) {
-  const auto positions = ValuesOf<uint64_t>(*best.rows, Rows::kPosition);
-  return {positions.begin(), positions.end()};
-}
-
-// Of the `carried` rows, it keeps only those of the best.
-Answers WithCarried(Candidates best, std::vector<Batch> carried) {
-  std::erase(carried, nullptr);
-  if (best.size() == 0 || carried.empty()) return {std::move(best)};
-  absl::flat_hash_set<uint64_t> wanted = PositionsOf(best);
-  const Batch all = Concatenate(carried);
-  std::vector<uint32_t> rows = CountUpTo(all->num_rows());
-  std::erase_if(rows, [&](uint32_t row) { return wanted.erase(ValuesOf<uint64_t>(*all, 0)[row]) == 0; });
-  return {std::move(best), Take(all, ToArray(std::move(rows)))};
-}
 
 Candidates ThoseAbove(const Candidates& all, const Floors& floors) {
   if (all.size() == 0 || floors.merits().empty()) return all;
@@ -50,28 +30,6 @@ Candidates ThoseAbove(const Candidates& all, const Floors& floors) {
 
 }  // namespace
 
-Answers Merge(const Answers& known, std::span<const Answers> found, uint32_t k) {
-  std::vector<PartialCandidates> partial;
-  std::vector<Batch> carried{known.carried};
-  for (const Answers& more : found) {
-    partial.push_back({CountUpTo(known.best.queries()), more.best});
-    carried.push_back(more.carried);
-  }
-  return WithCarried(Merge(known.best, partial, k), std::move(carried));
-}
-
-ReaderAnswers SealAnswers(const Answers& answers, uint64_t identity) {
-  ReaderAnswers sealed;
-  *sealed.mutable_best() = SealCandidates(answers.best, identity);
-  if (answers.carried) sealed.set_carried(SealBatch(answers.carried, identity));
-  return sealed;
-}
-
-Answers UnsealAnswers(ReaderAnswers sealed, uint64_t identity) {
-  return {UnsealCandidates(std::move(*sealed.mutable_best()), identity),
-          sealed.carried().empty() ? nullptr : UnsealBatch(std::move(*sealed.mutable_carried()), identity)};
-}
-
 uint32_t RunningAnswers::blocks() const {
   const std::lock_guard lock(mutex_);
   return blocks_.size();
@@ -83,6 +41,7 @@ void RunningAnswers::Take(uint32_t block, const Rows& queries) {
   const std::lock_guard lock(mutex_);
   if (block != blocks_.size()) return;
   Kept& kept = blocks_.emplace_back();
+  kept.block = block;
   kept.queries = of_tile;
   kept.thresholds = std::move(thresholds);
   kept.answers = {Candidates::None(queries.size())};
@@ -99,47 +58,71 @@ Answers RunningAnswers::AnswersOf(uint32_t block) const {
   return kept.answers;
 }
 
-Answers RunningAnswers::Search(uint32_t block, const StripeLog& stripe,
-                               const std::function<Candidates(const TileInput&)>& score) const {
+void RunningAnswers::Search(uint32_t block, const StripeLog& stripe,
+                            const std::function<Candidates(const TileInput&)>& score,
+                            const std::function<void(const Answers&)>& take) const {
   const Kept& kept = At(block);
+  const size_t queries = kept.queries.size();
+  const uint64_t room = plan_.bounds().answer_bytes() / plan_.layout().reads_per_worker() / 2;
   std::vector<Candidates> spans;
   uint64_t bytes = 0;
-  for (size_t first = 0, count = plan_.layout().span_rows(); first < kept.queries.size();) {
-    count = std::min(count, kept.queries.size() - first);
+  for (size_t first = 0, count = plan_.layout().span_rows(); first < queries;) {
+    count = std::min(count, queries - first);
     const TileInput tile{
         .queries = {kept.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count))},
         .floors = FloorsOf(AnswersOf(block).best.Slice(first, count), NeighboursSought(plan_.spec()),
                            std::span(kept.thresholds).subspan(first, count))};
-    if (Candidates found = score(tile); AreCrowded(plan_, count, found)) {
+    if (AreCrowded(plan_, count, spans.emplace_back(score(tile)))) {
+      spans.pop_back();
       count /= 2;
-    } else {
-      RequireRoom(bytes += found.size() > 0 ? BytesToCopy(found.rows) : 0);
-      spans.push_back(std::move(found));
-      first += count;
+      continue;
     }
+    first += count;
+    bytes += Answers{spans.back()}.bytes();
+    if (bytes == 0 || (bytes <= room && first < queries)) continue;
+    spans.push_back(Candidates::None(queries - first));
+    Answers found{Concatenate(std::exchange(spans, {Candidates::None(first)}))};
+    bytes = 0;
+    if (!plan_.spec().base().columns().empty()) {
+      const Positions positions = PositionsOf(found.best);
+      found.carried = stripe.CarriedColumns(std::vector(positions.begin(), positions.end()));
+    }
+    take(found);
   }
-  Answers found{Concatenate(spans)};
-  if (found.best.size() > 0 && !plan_.spec().base().columns().empty()) {
-    const auto positions = PositionsOf(found.best);
-    found.carried = stripe.CarriedColumns(std::vector(positions.begin(), positions.end()));
-  }
-  return found;
 }
 
-void RunningAnswers::Add(uint32_t block, const Answers& found) {
-  if (found.best.size() == 0) return;
+void RunningAnswers::Add(uint32_t block, uint32_t task, const Answers& found) {
   Kept& kept = At(block);
   const std::lock_guard lock(kept.mutex);
-  kept.answers = Merge(kept.answers, {&found, 1}, NeighboursSought(plan_.spec()));
-  const auto& [best, carried] = kept.answers;
-  const uint64_t bytes = BytesToCopy(best.rows) + (carried ? BytesToCopy(carried) : 0);
-  RequireRoom(bytes_ += bytes - std::exchange(kept.bytes, bytes));
+  kept.tasks.insert(task);
+  Replace(kept, Merge(kept.answers, {&found, 1}, NeighboursSought(plan_.spec())));
 }
 
-void RunningAnswers::RequireRoom(uint64_t bytes) const {
-  if (bytes <= plan_.bounds().answer_bytes()) return;
-  throw Error(ErrorKind::kUsage, DoesNotFit("the queries' answers", plan_.bounds().answer_bytes()).what(),
-              "raise --memory, split the queries, or give --passes 1 and enough scratch for the base");
+void RunningAnswers::Replace(Kept& kept, Answers answers) {
+  kept.answers = std::move(answers);
+  const uint64_t bytes = kept.answers.bytes();
+  bytes_ += bytes - kept.bytes.exchange(bytes);
+}
+
+void RunningAnswers::DepositAll(Kept& kept) {
+  if (kept.bytes == 0) return;
+  Deposit deposit = depositor_.Cut(kept.block, kept.answers);
+  deposit.mutable_tasks()->Assign(kept.tasks.begin(), kept.tasks.end());
+  kept.deposits.push_back(std::move(deposit));
+  kept.tasks.clear();
+  Replace(kept, {Candidates::None(kept.queries.size())});
+}
+
+void RunningAnswers::MakeRoom() {
+  while (bytes_ + depositor_.waiting_bytes() > plan_.bounds().answer_bytes()) {
+    if (depositor_.StoreOne()) continue;
+    std::unique_lock all(mutex_);
+    Kept& largest =
+        *std::ranges::max_element(blocks_, {}, [](const Kept& kept) { return kept.bytes.load(); });
+    all.unlock();
+    const std::lock_guard lock(largest.mutex);
+    if (bytes_ > plan_.bounds().answer_bytes()) DepositAll(largest);
+  }
 }
 
 void RunningAnswers::NoteMet(uint32_t task) {
@@ -147,13 +130,24 @@ void RunningAnswers::NoteMet(uint32_t task) {
   met_.insert(task);
 }
 
-ReaderAnswers RunningAnswers::Above(uint32_t block, const Floors& floors, uint64_t identity) const {
+ReaderAnswers RunningAnswers::Above(uint32_t block, const Floors& floors, uint64_t most_bytes,
+                                    uint64_t identity) {
   // The tasks are taken first, so that the answers cover at least those.
-  std::unique_lock lock(mutex_);
+  std::unique_lock all(mutex_);
   const std::vector<uint32_t> met(met_.begin(), met_.end());
+  all.unlock();
+  Kept& kept = At(block);
+  std::unique_lock lock(kept.mutex);
+  Answers above = kept.answers.Only(ThoseAbove(kept.answers.best, floors));
+  if (above.bytes() > most_bytes) {
+    above = {Candidates::None(kept.queries.size())};
+    DepositAll(kept);
+  }
+  ReaderAnswers sealed = SealAnswers(above, identity);
+  sealed.mutable_deposits()->Assign(kept.deposits.begin(), kept.deposits.end());
   lock.unlock();
-  const Answers all = AnswersOf(block);
-  ReaderAnswers sealed = SealAnswers(WithCarried(ThoseAbove(all.best, floors), {all.carried}), identity);
+  while (!sealed.deposits().empty() && depositor_.StoreOne()) {
+  }
   sealed.mutable_tasks()->Assign(met.begin(), met.end());
   return sealed;
 }

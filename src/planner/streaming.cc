@@ -24,6 +24,11 @@ constexpr double kCopiesOfChunk = 8;
 constexpr double kCandidateBytes = 36;  // Besides its id and columns.
 constexpr uint32_t kMostRepliesPerQuery = 12;
 constexpr double kCopiesWhileMerging = 4;
+// Of the spare memory, answers may have a share that leaves room for their copies. More than the most would
+// cost each chunk a long merge.
+constexpr double kSpareShareOfAnswers = 1.0 / 8;
+constexpr double kFewestSpareAnswerBytes = 2 * kMiB;
+constexpr double kMostSpareAnswerBytes = 128 * kMiB;
 constexpr double kScanPerValue = 5e-9;  // Core-seconds, to read and to code it.
 
 // A carried column is kept once for each row, however many queries have that.
@@ -96,7 +101,7 @@ std::optional<Prediction> StreamBase(const JobShape& shape, const Fleet& fleet, 
 
   const double row_seconds =
       shape.dims * (kScanPerValue + 2 * shape.queries / speeds.core_ops) / fleet.threads();
-  layout.set_tile_seconds(chunk_rows * row_seconds);
+  layout.set_tile_seconds(std::min(chunk_rows, shape.base_rows) * row_seconds);
   layout.set_stripe_seconds(0);
   prediction->store_bytes = (shape.all_base_bytes() + shape.all_query_bytes()) / fleet.workers();
   prediction->scoring_seconds =
@@ -141,9 +146,9 @@ std::optional<Prediction> StreamedOrKept(const JobShape& shape, const Fleet& fle
       (kept && kept->scratch_bytes == 0 && kept->layout.passes() == 1))
     return kept;
   const double ratio = shape.all_base_bytes() / shape.all_query_bytes();
-  // A streamed base's winners wait in memory with their carried columns.
-  const bool is_safe = !shape.may_carry_long_values;
-  const bool pays = ratio > 1 ? ratio >= kLopsided && shape.queries <= kMostScanningQueries && is_safe
+  // A streamed base's winners are copied with their carried columns at every merge.
+  const bool is_light = !shape.may_carry_long_values;
+  const bool pays = ratio > 1 ? ratio >= kLopsided && shape.queries <= kMostScanningQueries && is_light
                               : ratio <= 1 / kLopsided && shape.base_rows <= kMostRowsOfSmallBase;
   if (kept && (!pays || (ratio > 1 && shape.queries * shape.neighbours() > kMostScanningAnswers)))
     return kept;
@@ -165,11 +170,17 @@ Bounds BoundsOf(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
   Bounds bounds = BoundsOf(budget, layout);
   BoundMatches(budget, layout, shape.neighbours(), bounds);
   if (layout.streamed() != BASE_TABLE) return bounds;
-  // Long ids and columns, or many matches, may have what is spare. A merge copies them.
+  // Long ids and columns, or many matches, may have some of what is spare.
   const uint64_t peak = std::min(fleet.memory_bytes(), PeakBytes(budget, layout, layout.fewest_workers()));
+  const double spare = std::clamp(kSpareShareOfAnswers * (fleet.memory_bytes() - peak),
+                                  kFewestSpareAnswerBytes, kMostSpareAnswerBytes);
   JobShape usual = shape;
   usual.k = held.k;
-  bounds.set_answer_bytes(AnswerBytes(usual) + (fleet.memory_bytes() - peak) / kCopiesWhileMerging);
+  bounds.set_answer_bytes(SizeOf<uint64_t>("answers", 16 << 10, AnswerBytes(usual) + spare));
+  usual.queries = std::min<uint64_t>(shape.queries, layout.block_rows());
+  const double replies = std::min(fleet.workers(), kMostRepliesPerQuery) * AnswerBytes(usual);
+  bounds.set_merged_bytes(
+      SizeOf<uint64_t>("merged answers", 16 << 10, replies + spare / layout.blocks_per_worker()));
   return bounds;
 }
 

@@ -21,7 +21,7 @@ constexpr double kCopiesInBlock = 8;
 constexpr double kCopiesInTile = 4;
 
 // Otherwise crowded queries make the job begin again, since their block cannot be done in parts.
-bool MaySplitBlocks(const Layout& layout) { return layout.passes() == 1 && layout.streamed() != BASE_TABLE; }
+bool MaySplitBlocks(const Layout& layout) { return layout.passes() == 1; }
 
 // Rows at near positions are often alike, and in a self-join the same. A glance has too many such pairs.
 double MeanMatches(const Plan& plan, const Rows& queries, const Rows& base) {
@@ -55,11 +55,6 @@ std::optional<Prediction> WithRoomFor(uint32_t matches, const JobShape& shape, c
   if (!MaySplitBlocks(prediction->layout) && shape.k <= kEveryMatch) {
     if (shape.like.earlier != nullptr) return std::nullopt;
     if (auto with_room_for_k = best(shape, tuning)) return with_room_for_k;
-  }
-  if (prediction->layout.streamed() == BASE_TABLE && tuning.stream() == NO_TABLE) {
-    Tuning unstreamed = tuning;
-    unstreamed.set_passes(1);
-    if (auto kept = best(usual, unstreamed); kept && MaySplitBlocks(kept->layout)) prediction = kept;
   }
   prediction->layout.set_usual_matches(matches);
   return prediction;

@@ -104,7 +104,7 @@ class Work {
   mutable StripeRoom stripes_{plan_, resources_.pool};
   mutable ChunkAnswers quarter_answers_;
   mutable ChunkAnswers held_out_answers_;
-  mutable RunningAnswers running_answers_{plan_};
+  mutable RunningAnswers running_answers_{plan_, resources_.store};
   std::optional<IndexReader> index_;
   std::optional<IndexFiles> built_files_;
 };

@@ -71,6 +71,7 @@ std::vector<Shortcut> Shortcuts() {
           {"smaller blocks", kExact},
           {"streamed queries"},
           {"streamed base", kExact},
+          {"deposited answers", kExact},
           {"a second deal", kBoth, {"--match-on"}},
           {"staircase", kExact, {"--match-on"}},
           {"declined staircase", kExact, {"--match-on"}},

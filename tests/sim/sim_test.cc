@@ -26,9 +26,10 @@ struct Simulator : testing::Test {
 TEST_F(Simulator, NoSeedBreaksAPromise) {
   const Tally tally = RunSeeds(0, 3000, 5);
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
-  for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED",
-                             "early blocks", "rerouted blocks", "inbox on scratch", "joined tiles",
-                             "no floors", "raised floors", "returned tiles", "taking over"}) {
+  for (const char* ending :
+       {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED", "early blocks",
+        "rerouted blocks", "inbox on scratch", "joined tiles", "no floors", "raised floors", "returned tiles",
+        "taking over", "deposited answers"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }
@@ -60,6 +61,14 @@ TEST_F(Simulator, BlocksGoOnFromWaypointsAndBreakNoPromise) {
   const Tally tally = RunSeeds(0, 100, 5, Hazard::kOwnerLost);
   EXPECT_THAT(tally.failures, IsEmpty());
   EXPECT_THAT(tally.endings, Contains(Key("KEPT_WAYPOINT")));
+}
+
+TEST_F(Simulator, LostDepositsAreFoundAgainAndBreakNoPromise) {
+  for (const Hazard hazard : {Hazard::kWorkingFileDeleted, Hazard::kWorkingFileDamaged}) {
+    const Tally tally = RunSeeds(0, 300, 5, hazard);
+    EXPECT_THAT(tally.failures, IsEmpty()) << HazardNames().at(hazard);
+    EXPECT_THAT(tally.endings, Contains(Key("lost deposit"))) << HazardNames().at(hazard);
+  }
 }
 
 TEST_F(Simulator, ASeedReplaysExactly) {

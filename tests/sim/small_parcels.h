@@ -1,5 +1,5 @@
 // While it lives, the tiny tables of this thread's seed fill several pieces, segments and perhaps a whole
-// inbox.
+// inbox. Their answers may outgrow the readers of a streamed base.
 #pragma once
 
 #include <set>
@@ -30,6 +30,8 @@ class SmallParcels {
     }
     uint64_t Size(std::string_view name, uint64_t /*least*/, uint64_t usual) override {
       if (current != nullptr && name == "spare") return 1;
+      if (current != nullptr && name.ends_with("answers") && current->Draw(name) % 3 > 0)
+        return std::min(usual, uint64_t{64} << current->Draw(name) % 7);
       if (current == nullptr || (name != "piece" && name != "segment" && name != "inbox")) return usual;
       return std::min(usual, uint64_t{name == "inbox" ? 512U : 32U} << current->Draw(name) % 6);
     }

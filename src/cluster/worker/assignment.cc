@@ -166,7 +166,8 @@ Future<> Assignment::TakeQueries(JobContext& context, TaskId id) {
       [&](const auto& begin) { context.taking_queries.Enter(scope_, begin); });
   const uint32_t blocks = context.plan().steps().rbegin()->tasks();
   for (uint32_t block = context.work->running_answers().blocks(); block < blocks; ++block) {
-    const auto inputs = co_await Collect(context, id, NeedsOfKeptBlock(*context.work, block));
+    const auto inputs =
+        co_await Collect(context, id, NeedsOfKeptBlock(context.work->needs(), context.plan(), block));
     co_await scope_.Persist([work = context.work, block, inputs] { KeepBlock(*work, block, inputs); },
                             context.OnError());
   }

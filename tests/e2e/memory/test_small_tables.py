@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE, wait_until
+from harness import INPUT, peak_mib, wait_until
 from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 from peaks import noise, run_within, texts
 
@@ -109,15 +109,43 @@ def test_skipped_rows_are_counted_once(nearjoin, tmp_path, table):
     assert read_table(tmp_path / "out").num_rows == 700
 
 
-def test_answers_that_outgrow_the_memory_are_refused_within_it(nearjoin, tmp_path):
+def test_long_values_that_outgrow_the_memory_need_no_scratch(nearjoin, tmp_path):
     """Only the rows that the queries find have long texts."""
     vectors, widths = noise(200_000, 16), np.full(200_000, 10)
     widths[::100] = 100_000
+    base = make_table(vectors, text=texts(widths))
+    join = write_inputs(tmp_path, make_table(vectors[::100]), base, row_group_size=5000)
+    run_within(nearjoin, 250, *join, "-k", 1, "--base-columns", "text", "--stream", "base", *NO_DISK)
+    assert read_table(tmp_path / "out").sort_by("query_id")["base_text"].equals(base["text"][::100])
+
+
+def test_the_values_of_one_querys_matches_may_outgrow_the_memory(nearjoin, tmp_path):
+    vectors = noise(20_000, 8)
+    base = make_table(vectors, text=texts(np.full(20_000, 20_000)))
+    join = write_inputs(tmp_path, make_table(vectors[:1]), base, row_group_size=200)
+    join += ["-k", "all", "--min-score", 0, "--base-columns", "text", *NO_DISK]
+    run_within(nearjoin, 200, *join)
+    result = read_table(tmp_path / "out").sort_by("base_id")
+    assert result["base_text"].equals(base["text"].filter(vectors.astype("f8") @ vectors[0] >= 0))
+
+
+@pytest.mark.parametrize("workers", [0, 1, 2, 5])
+def test_every_match_is_given_however_few_readers_share_them(nearjoin, start_cluster, tmp_path, workers):
+    """The 4M matches take more than all the memory of one worker."""
     join = write_inputs(
-        tmp_path, make_table(vectors[::100]), make_table(vectors, text=texts(widths)), row_group_size=5000
+        tmp_path, make_table(noise(1000, 8, 1)), make_table(noise(8000, 8)), row_group_size=500
     )
-    join += ["-k", 1, "--base-columns", "text", "--stream", "base", *NO_DISK]
-    assert "does not fit" in run_within(nearjoin, 250, *join, code=USAGE).stderr
+    join += ["-k", "all", "--min-score", 0]
+    nearjoin.run(*join, "--memory", "2G", *NO_DISK)
+    ample = digest(nearjoin, tmp_path / "out")
+    if workers == 0:
+        run_within(nearjoin, 128, *join, "--stream", "base", *NO_DISK)
+    else:
+        cluster = start_cluster(workers, "--memory", "128M", *NO_DISK)
+        nearjoin.run(*join, "--stream", "base", "--cluster", cluster.file)
+        assert max(peak_mib(worker["pid"]) for worker in cluster.workers) <= 128
+    assert digest(nearjoin, tmp_path / "out") == ample
+    nearjoin.run("verify", *join[1:], "--sample", 20)
 
 
 def test_long_values_of_a_few_winners_fail_no_job_that_has_scratch(nearjoin, tmp_path):
