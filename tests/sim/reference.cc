@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/nodes.h"
+#include "planner/planner.h"
 #include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/user.h"
@@ -15,9 +16,13 @@ namespace {
 
 constexpr uint32_t kAllLists = 1000;
 
-}  // namespace
+struct Undisturbed {
+  Auditor::Answer rows;
+  std::optional<Probing> probing;  // Unless it ran exactly.
+};
 
-Auditor::Answer RunUndisturbed(const Job& wanted) {
+// A join that is `given` a way to probe inherits that, in place of what its sample would choose.
+Undisturbed RunAlone(const Job& wanted, const std::optional<Probing>& given = {}) {
   constexpr double kLongestSeconds = 600;
   std::deque jobs{wanted};
   if (!wanted.spec.index().empty()) jobs.push_front(IndexJobFor(wanted, "index"));
@@ -29,7 +34,12 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   jobs.front().base.Write(world.store);
   world.Add({"c", [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, 0);
   world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, kWorkerBytes}); }}, 0);
-  Auditor::Answer rows;
+  Undisturbed run;
+  world.send_watchers.emplace_back([&](const Machine& /*from*/, const Message& message) {
+    for (const FinishedTask& finished : message.heartbeat().finished()) {
+      if (finished.receipt().probing().has_rule()) run.probing = finished.receipt().probing();
+    }
+  });
   for (Job& job : jobs) {
     // What a refresh keeps depends on the index's runs.
     const uint32_t branches = job.spec.tuning().branches();
@@ -43,21 +53,27 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
       auditor.NoteSubmit(job.id);
       AcceptWithDeletionVectors(world, job, 1);
     }
+    if (given && job.spec.kind() == JobSpec::JOIN) {
+      auditor.NoteSubmit(job.id);
+      AcceptEdited(world, job, 1, [&](Plan& plan) {
+        *plan.mutable_heritage()->mutable_calibration()->mutable_probing() = *given;
+        plan.clear_steps();
+        LayOut(plan);
+      });
+    }
     const auto make_user = [&](Runtime& runtime) {
       return std::make_unique<User>(runtime, auditor, job, std::vector<Address>{"c"}, User::Habits());
     };
     world.Add({job.id, make_user}, 0.1);
     Require(world.timeline.RunUntil(kLongestSeconds, [&] { return auditor.Unfinished().empty(); }),
             "an undisturbed job to end");
-    rows = auditor.Published(job.id);
-    if (!rows) break;
+    run.rows = auditor.Published(job.id);
+    if (!run.rows) break;
   }
   world.CrashAll();
   Require(world.failure().empty(), "an undisturbed job to pass, but " + world.failure());
-  return rows;
+  return run;
 }
-
-namespace {
 
 // Such a condition is a threshold of each query's own.
 bool DropsWorseScores(const JobSpec& spec) {
@@ -72,12 +88,17 @@ Job WithProbes(Job job, uint32_t probes) {
 
 // A threshold takes no probe away, and every query probes a list. So the join must find as many of these as
 // are within its threshold. With none at all, a query that falls short would probe further.
-std::vector<Match> FoundWithLooseThreshold(Job job) {
+// Under --nprobe rows may lie in other lists, so the fewest probes come as a rule, and not as that option.
+std::vector<Match> FoundWithLooseThreshold(Job job, Probing probing) {
   JobSpec& spec = job.spec;
   if (spec.has_max_distance()) spec.set_max_distance(1000);
   if (spec.has_min_score()) spec.set_min_score(spec.metric() == JobSpec::DOT ? -1000 : -1);
   if (DropsWorseScores(spec)) spec.set_where(spec.metric() == JobSpec::L2 ? "score < 1000" : "score > -1000");
-  return RunUndisturbed(WithProbes(job, std::max(spec.nprobe(), 1U))).value();
+  ProbeRule fewest;
+  fewest.set_nprobe(std::max(spec.nprobe(), 1U));
+  fewest.set_sampled_rows(probing.rule().sampled_rows());
+  *probing.mutable_rule() = fewest;
+  return RunAlone(job, probing).rows.value();
 }
 
 // Base rows may share an id, so only a row whose group is certain counts.
@@ -95,7 +116,7 @@ void RequireDistinctGroups(const Job& job, const std::vector<Match>& rows) {
 
 // Each query has as many rows as it would in an exact join, or fewer under a threshold. They are true
 // matches, in the true order.
-void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
+void RequireSoundJoin(const Job& job, const std::vector<Match>& rows, const std::optional<Probing>& probing) {
   JobSpec unlimited = job.spec;
   unlimited.set_k(job.base.Rows().size() + 1);
   // A group's row need not be its best.
@@ -113,10 +134,11 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   const auto exact = Solve(job.spec, job.queries, job.base);
   for (const Match& match : *exact) ++counts[match.query_id];
   std::map<Id, size_t> fewest = counts;
-  if (has_threshold) {
+  if (has_threshold)
     Require(RunUndisturbed(WithProbes(job, kAllLists)) == exact, "the exact rows from a probe of every list");
+  if (has_threshold && probing) {
     fewest.clear();
-    for (const Match& loose : FoundWithLooseThreshold(job)) {
+    for (const Match& loose : FoundWithLooseThreshold(job, *probing)) {
       if (!loose.rank || !truth.contains(loose.query_id)) continue;
       fewest[loose.query_id] +=
           std::ranges::count(truth[loose.query_id], loose.score_bits, &Match::score_bits) > 0 ? 1 : 0;
@@ -143,16 +165,18 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
 
 }  // namespace
 
+Auditor::Answer RunUndisturbed(const Job& wanted) { return RunAlone(wanted).rows; }
+
 Auditor::Answer RightAnswer(const Job& job) {
   const bool is_index = job.spec.kind() == JobSpec::INDEX;
   if (!is_index && !job.spec.approx()) return Solve(job.spec, job.queries, job.base);
-  Auditor::Answer answer = RunUndisturbed(job);
+  const auto [answer, probing] = RunAlone(job);
   if (is_index) {
     const auto valid = ValidRows(job.base, job.spec.base());
     Require(answer.has_value() == valid.has_value(), "an index exactly if the rows are valid");
     Require(!answer || answer->size() == valid->size(), "an index of all valid rows");
   } else if (answer) {
-    RequireSoundJoin(job, *answer);
+    RequireSoundJoin(job, *answer, probing);
   } else {
     Require(!Solve(job.spec, job.queries, job.base), "a job on sound input to commit");
   }
