@@ -42,5 +42,3 @@ Independent tests and the simulator gave these. None has had a fix tried.
 - A base that streams by choice takes 1.7 to 2.4 times the CPU of one on scratch, for 8,000 generated queries. The wall times were equal at k=20.
 - A SIGTERM to more workers than a plan can spare stalls the job for 25 s before its new plan, as on 0.3.0.
 - Floors break ties by the first eight bytes of an id. With thousands of tied rows whose ids share those, or repeat, an exact join shuffles k from every worker, as on 0.3.0.
-- Simulator seeds 21341 and 38730 fail, since a streamed base's task is priced as a whole chunk even if the base has 18 rows, and the simulator charges that price. Both pass if `StreamBase` caps the rows of `tile_seconds` at the base's.
-- Seed 31403 fails in its undisturbed run: at a recall of 0.5 under a threshold, a query gets one row where `--nprobe 1` gives two. Rows seek their lists in the first and descend in the second, so the oracle's premise may no longer hold. That is not confirmed.

@@ -39,6 +39,28 @@ a few tasks that no reply has named. The same list is the proof that each query 
 A list in memory alone would never finish where workers live for less than the job takes, and a job that is run again
 would start over. So in a job of over 4 s, or under churn, each task also stores the rows that beat its floors.
 
+## Answers that outgrow their room
+
+At first a reader whose answers passed their bound failed the job. Under `-k all` each reader keeps only its own share of
+the matches, so the fleet decided: a job of the fault test with 553,000 matches fitted on several readers, and failed when one or
+two were left. The first guess, that a revision had chosen to stream, was wrong. The job had asked for it.
+
+| Option, of which only the last was built | Why not, or why |
+|---|---|
+| An amendment to a plan that keeps the base | A base mostly streams because no such plan fits |
+| Several scans, each for some of the blocks | Reads the base once for each roomful of answers, and a block that is done again needs a scan that is over |
+| A crowded block scans the base by itself | The same reading, on one worker and in one task |
+| A file for each chunk and block | A million small files, all read for each set of queries |
+| The reader's largest block goes to the store, sorted, as a **deposit** | Chosen. It is an external merge sort, and the base is read once |
+
+A reply names the block's deposits. A reader also deposits a reply that the block has no room for. The merge takes as many
+queries at once as fit, and fetches the carried columns for each slice of the result. A lost piece is found again in the chunks that its deposit names.
+
+- Pieces that held whole queries took 51 s for one query with 200 MB of carried text, since each slice read them all. Cut by rank too, that
+  test takes 7 s. Both are single runs on a busy machine.
+- The first version wrote under the block's lock. That hung the simulator, whose tasks are fibers, and would have made all
+  reads wait for one slow call. Pieces now wait in a queue that any read empties.
+
 ## When it is chosen
 
 A job that fits in memory keeps its stripes, since the next job may use them. Against scratch, streaming loses the

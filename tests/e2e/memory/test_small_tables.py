@@ -130,12 +130,15 @@ def test_the_values_of_one_querys_matches_may_outgrow_the_memory(nearjoin, tmp_p
 
 
 @pytest.mark.parametrize("workers", [0, 1, 2, 5])
-def test_every_match_is_given_however_few_readers_share_them(nearjoin, start_cluster, tmp_path, workers):
+@pytest.mark.parametrize("where", [[], ["--where", "base.id >= 0"]], ids=["foreseen", "unforeseen"])
+def test_every_match_is_given_however_few_readers_share_them(
+    nearjoin, start_cluster, tmp_path, workers, where
+):
     """The 4M matches take more than all the memory of one worker."""
     join = write_inputs(
         tmp_path, make_table(noise(1000, 8, 1)), make_table(noise(8000, 8)), row_group_size=500
     )
-    join += ["-k", "all", "--min-score", 0]
+    join += ["-k", "all", "--min-score", 0, *where]
     nearjoin.run(*join, "--memory", "2G", *NO_DISK)
     ample = digest(nearjoin, tmp_path / "out")
     if workers == 0:
