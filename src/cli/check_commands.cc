@@ -147,6 +147,7 @@ void RunStep(const VerifySettings& settings, const tools::VerifySteps& steps, Co
 }
 
 void RunVerify(VerifySettings& settings, Console& console) {
+  SettleDedup(settings.spec);
   ValidateSpec(settings.spec);
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
@@ -302,7 +303,8 @@ void AddCheckCommands(CLI::App& app, Console& console) {
   const auto verify = AddCommand(
       app, "verify", "Check a result against brute force; takes the options of its join", console, RunVerify);
   AddJoinOptions(verify.app, verify.settings.spec);
-  for (const char* name : {"--queries", "--base", "--out"}) verify.app.get_option(name)->required();
+  AddDedupInPlaceOfJoin(verify.app, verify.settings.spec);
+  verify.app.get_option("--out")->required();
   verify.app.add_option("--sample", verify.settings.sample, "How many queries to answer again")
       ->transform(Count())
       ->type_name("N")

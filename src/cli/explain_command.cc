@@ -78,6 +78,7 @@ Json TableJson(const Snapshot& table) {
 }
 
 void Explain(ExplainSettings& settings, Console& console) {
+  SettleDedup(settings.spec);
   Fleet fleet = FindFleet(settings);
   const Speeds speeds = FindSpeeds(settings, fleet);
   const Plan job = FindJob(settings, fleet);
@@ -144,7 +145,7 @@ void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
       add("--dims", settings.dims, "Of float32 vectors, or their bits")->transform(AtLeastOne());
   queries->needs(dims);
   base->needs(dims);
-  dims->needs(queries, base)->excludes("--queries", "--base");
+  dims->needs(queries, base)->excludes("--queries", "--base", "--table");
   command.get_option("--queries")->needs("--base");
   command.get_option("--base")->needs("--queries");
 }
@@ -190,6 +191,7 @@ void AddExplainCommand(CLI::App& app, Console& console) {
   const auto explain = AddCommand(app, "explain", "Show a join's plan and predicted time, without running it",
                                   console, Explain);
   AddJoinOptions(explain.app, explain.settings.spec);
+  AddDedupInPlaceOfJoin(explain.app, explain.settings.spec);
   AddSizeOptions(explain.app, explain.settings);
   AddFleetOptions(explain.app, explain.settings);
 }

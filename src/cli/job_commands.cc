@@ -167,15 +167,11 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
 
 void RunJob(JobSettings& settings, Console& console) {
   JobSpec& spec = settings.spec;
+  SettleDedup(spec);
   spec.set_single_file(spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
   ValidateSpec(spec);
   if (!HasThreshold(spec)) spec.clear_k_is_default();  // To name the default then changes nothing.
   settings.cluster.cluster.empty() ? RunInProcess(settings, console) : RunOnCluster(settings, console);
-}
-
-void RunDedup(JobSettings& settings, Console& console) {
-  settings.spec = AsDedup(std::move(settings.spec));
-  RunJob(settings, console);
 }
 
 void Wait(JobSettings& settings, Console& console) {
@@ -252,8 +248,8 @@ void AddJobCommands(CLI::App& app, Console& console) {
   join.app.get_option("--queries")->required();
   AddRunningOptions(join.app, join.settings);
 
-  const auto dedup = AddCommand(app, "dedup", "Tell which rows to keep, and which are near an earlier one",
-                                console, RunDedup);
+  const auto dedup =
+      AddCommand(app, "dedup", "Tell which rows to keep, and which are near an earlier one", console, RunJob);
   AddDedupOptions(dedup.app, dedup.settings.spec);
   AddRunningOptions(dedup.app, dedup.settings, "--table");
 

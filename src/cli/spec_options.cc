@@ -55,11 +55,13 @@ class Group {
     return command_.add_option(name, field, help)->type_name(placeholder)->group(heading_);
   }
 
-  void Paths(const std::string& name, const std::string& help, TableSpec& table) {
-    Option<Names>(name, "PATH", help, [&table](const Names& urls) {
-      table.set_url(urls.front());
-      table.mutable_more_urls()->Assign(urls.begin() + 1, urls.end());
-    })->transform(InputUrl());
+  CLI::Option* Paths(const std::string& name, const std::string& help, TableSpec& table) {
+    return Option<Names>(name, "PATH", help,
+                         [&table](const Names& urls) {
+                           table.set_url(urls.front());
+                           table.mutable_more_urls()->Assign(urls.begin() + 1, urls.end());
+                         })
+        ->transform(InputUrl());
   }
 
   void Columns(const std::string& name, const std::string& help,
@@ -248,6 +250,16 @@ CLI::Option* AddApproxOptions(Group& approximate, JobSpec& spec, const char* sou
   return approx;
 }
 
+CLI::Option* AddPrefer(Group& job, JobSpec& spec) {
+  return job
+      .Option<Names>("--prefer", "\"COLUMN [DESC],...\"",
+                     "Of rows that match, keep the first in this order, nulls last (default: the lowest id)",
+                     [&spec](const Names& lists) {
+                       for (const std::string& list : lists) AddPreferences(list, *spec.mutable_dedup());
+                     })
+      ->allow_extra_args(false);
+}
+
 void AddHandOverOptions(Group& for_python, JobSpec& spec) {
   for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
       ->transform(RecordedUrl())
@@ -324,27 +336,44 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   AddHandOverOptions(for_python, spec);
 }
 
+void AddDedupInPlaceOfJoin(CLI::App& command, JobSpec& spec) {
+  Group job(command, "Job");
+  CLI::Option* table = job.Paths("--table", "In place of --queries and --base: the table of `nearjoin dedup`",
+                                 *spec.mutable_base());
+  table->each([&spec](const std::string& /*path*/) { spec.mutable_dedup(); });
+  for (const char* name :
+       {"--queries", "--base", "-k", "--index", "--exclude", "--exclude-self", "--distinct-on",
+        "--query-id-column", "--query-vector-column", "--query-row-ids", "--query-version"})
+    table->excludes(name);
+  AddPrefer(job, spec)->needs(table);
+}
+
+void SettleDedup(JobSpec& spec) {
+  if (!spec.has_dedup()) return;
+  Names filters{spec.where(), spec.queries().where(), spec.base().where()};
+  std::erase(filters, "");
+  if (filters.size() > 1) {
+    throw Error(ErrorKind::kUsage,
+                "--where and --base-where and --query-where are one filter in a deduplication",
+                "give only one of them");
+  }
+  if (!filters.empty()) spec.mutable_base()->set_where(filters.front());
+  spec = AsDedup(spec);
+}
+
 void AddDedupOptions(CLI::App& command, JobSpec& spec) {
+  spec.mutable_dedup();
   Group job(command, "Job");
   job.Paths("--table", "The rows to deduplicate: files, folders and globs, or a Delta table",
             *spec.mutable_base());
   AddResultOptions(job, spec);
-  job.Option<Names>("--prefer", "\"COLUMN [DESC],...\"",
-                    "Of rows that match, keep the first in this order, nulls last (default: the lowest id)",
-                    [&spec](const Names& lists) {
-                      for (const std::string& list : lists) AddPreferences(list, *spec.mutable_dedup());
-                    })
-      ->allow_extra_args(false);
+  AddPrefer(job, spec);
   AddInputOptions(command, {{"base", spec.mutable_base()}});
   Group inputs(command, "Inputs");
-  CLI::Option* where =
-      inputs.Text("--where", "CONDITION", "The same as --base-where", *spec.mutable_base()->mutable_where())
-          ->transform(Condition())
-          ->excludes("--base-where");
-  inputs.Text("--query-where", "CONDITION", "Likewise", *spec.mutable_base()->mutable_where())
-      ->transform(Condition())
-      ->excludes("--base-where")
-      ->excludes(where);
+  inputs.Text("--where", "CONDITION", "The same as --base-where", *spec.mutable_where())
+      ->transform(Condition());
+  inputs.Text("--query-where", "CONDITION", "Likewise", *spec.mutable_queries()->mutable_where())
+      ->transform(Condition());
   command.get_option("--base-columns")->description("Carry these columns of `duplicate_of` into the output");
   inputs.Columns("--query-columns", "Carry these columns of the row itself",
                  *spec.mutable_queries()->mutable_columns());

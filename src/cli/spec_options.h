@@ -10,8 +10,12 @@ namespace nearjoin {
 
 // None makes the tables or the output required, since not every command needs them.
 void AddJoinOptions(CLI::App& command, JobSpec& spec);
-void AddDedupOptions(CLI::App& command, JobSpec& spec);  // The spec is then for AsDedup.
+void AddDedupOptions(CLI::App& command, JobSpec& spec);
 void AddIndexOptions(CLI::App& command, JobSpec& spec);
+// Lets a command that has a join's options take a deduplication's instead.
+void AddDedupInPlaceOfJoin(CLI::App& command, JobSpec& spec);
+// Once the options are parsed, turns those of a deduplication into its join. Throws kUsage.
+void SettleDedup(JobSpec& spec);
 
 // For commands that read a result. The partition keeps an empty key unless one is chosen.
 void AddPartitionChoice(CLI::App& command, OutputPartition& partition);

@@ -12,18 +12,6 @@
 
 namespace nearjoin {
 
-// The columns that come before the carried ones.
-struct FixedColumns {
-  static FixedColumns Of(const JobSpec& spec) {
-    return spec.has_dedup() ? FixedColumns{"id", "keep", "duplicate_of"} : FixedColumns();
-  }
-
-  const char* query_id = "query_id";
-  const char* verdict = "rank";
-  const char* base_id = "base_id";
-  const char* score = "score";
-};
-
 // In the inputs' types. Throws kUsage if two columns would have one name.
 std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan);
 // The same, with the null type for those that have none of their own: columns of nothing but nulls, and those

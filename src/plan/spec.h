@@ -15,6 +15,18 @@ inline constexpr uint32_t kMaxK = 10'000;
 // The k of `-k all`. A query with more matches fails the job.
 inline constexpr uint32_t kEveryMatch = 1'000'000;
 
+// The columns of a result that come before the carried ones.
+struct FixedColumns {
+  static FixedColumns OfDedup() { return {"id", "keep", "duplicate_of"}; }
+  static FixedColumns Of(const JobSpec& spec) { return spec.has_dedup() ? OfDedup() : FixedColumns(); }
+  std::vector<std::string> names() const { return {query_id, verdict, base_id, score}; }
+
+  const char* query_id = "query_id";
+  const char* verdict = "rank";
+  const char* base_id = "base_id";
+  const char* score = "score";
+};
+
 // These throw kUsage.
 void ValidateSpec(const JobSpec& spec);
 void ValidateK(uint64_t k);  // As a number.

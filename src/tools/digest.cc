@@ -13,6 +13,7 @@
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
+#include "plan/spec.h"
 #include "table/snapshot.h"
 #include "tools/labels.h"
 #include "tools/recorded_inputs.h"
@@ -58,12 +59,12 @@ void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
 uint64_t Sum(std::span<const uint64_t> hashes) { return std::reduce(hashes.begin(), hashes.end()); }
 
 bool IsOfDedup(const ResultReader& result) {
-  return result.schema().GetFieldIndex("keep") >= 0 && result.schema().GetFieldIndex("rank") < 0;
+  return result.schema().GetFieldIndex(FixedColumns().verdict) < 0 &&
+         result.schema().GetFieldIndex(FixedColumns::OfDedup().verdict) >= 0;
 }
 
 std::vector<std::string> FixedColumnsOf(const ResultReader& result) {
-  if (IsOfDedup(result)) return {"id", "keep", "duplicate_of", "score"};
-  return {"query_id", "rank", "base_id", "score"};
+  return (IsOfDedup(result) ? FixedColumns::OfDedup() : FixedColumns()).names();
 }
 
 // Calls `visit` with a hash for each pair of ids. A null base id makes no pair. Of a deduplication's pairs,

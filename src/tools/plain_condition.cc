@@ -1,6 +1,9 @@
 #include "tools/plain_condition.h"
 
+#include <arrow/compute/api_vector.h>
+
 #include "base/arithmetic.h"
+#include "base/arrow_status.h"
 #include "partition/columns.h"
 #include "plan/condition.h"
 
@@ -12,15 +15,44 @@ PlainCondition::PlainCondition(const JobSpec& job, const Snapshot& queries, cons
     : first_columns_{Columns::OfQueries(job).of_condition.first, Columns::OfBase(job).of_condition.first},
       terms_(ConditionOf(job, queries, base)) {
   if (terms_) whole_ = terms_->Whole();
+  if (job.has_dedup()) dedup_ = job.dedup();
 }
 
 Batch PlainCondition::ColumnsOf(Term::Side side, const Rows& rows) const {
+  if (dedup_) {
+    arrow::ArrayVector columns =
+        KeepColumns(rows.batch, first_columns_[side], dedup_->prefer_size())->columns();
+    for (auto& column : columns)
+      column = arrow::is_floating(column->type_id()) ? Cast(column, arrow::float64()) : column;
+    columns.push_back(rows.batch->column(Rows::kId));
+    return ToBatch(std::move(columns));
+  }
   const int count = terms_ ? static_cast<int>(terms_->parsed().columns[side].size()) : 0;
   return count > 0 ? KeepColumns(rows.batch, first_columns_[side], count) : nullptr;
 }
 
+// The sort is stable, so a row stays behind the query that it is.
+std::vector<bool> PlainCondition::AreEarlier(const Batch& queries, const Batch& base,
+                                             const ScoredPairs& pairs) const {
+  namespace compute = arrow::compute;
+  compute::SortOptions order;
+  for (int column = 0; column < base->num_columns(); ++column) {
+    const bool descends = column < dedup_->prefer_size() && dedup_->prefer(column).descending();
+    order.sort_keys.emplace_back(column,
+                                 descends ? compute::SortOrder::Descending : compute::SortOrder::Ascending);
+  }
+  const Batch both = Concatenate({Take(queries, ToArray(pairs.queries)), Take(base, ToArray(pairs.rows))});
+  const Batch sorted = ToBatch({Unwrap(compute::SortIndices(both, order))});
+  std::vector<bool> are_earlier(pairs.size());
+  // Whichever of a pair comes last has the last word.
+  for (const uint64_t row : ValuesOf<uint64_t>(*sorted, 0))
+    are_earlier[row % pairs.size()] = row < pairs.size();
+  return are_earlier;
+}
+
 std::vector<bool> PlainCondition::Passes(const Batch& queries, const Batch& base,
                                          const ScoredPairs& pairs) const {
+  if (dedup_ && pairs.size() > 0) return AreEarlier(queries, base, pairs);
   std::vector<bool> passes(pairs.size(), true);
   if (!terms_ || passes.empty()) return passes;
   // Each pair has a copy of both rows, whose lists may be long.

@@ -1,4 +1,5 @@
-// Evaluates --where as it is written, on a table that has a row for each pair. A join does it by ranks.
+// Evaluates --where as it is written, on a table that has a row for each pair, and a deduplication's order by
+// Arrow's sort. A join does both by ranks.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +25,7 @@ struct ScoredPairs {
   std::vector<double> scores;
 };
 
-// Without --where, every pair passes.
+// With neither, every pair passes.
 class PlainCondition {
  public:
   PlainCondition(const JobSpec& job, const Snapshot& queries, const Snapshot& base);
@@ -35,6 +36,9 @@ class PlainCondition {
   std::vector<bool> Passes(const Batch& queries, const Batch& base, const ScoredPairs& pairs) const;
 
  private:
+  std::vector<bool> AreEarlier(const Batch& queries, const Batch& base, const ScoredPairs& pairs) const;
+
+  std::optional<Dedup> dedup_;
   std::array<int, 2> first_columns_;  // By side.
   std::shared_ptr<const table::PairFilter> terms_;
   std::optional<table::Filter> whole_;

@@ -1,12 +1,14 @@
 #include "tools/result_columns.h"
 
 #include <arrow/array/builder_binary.h>
+#include <arrow/array/builder_primitive.h>
 #include <arrow/array/util.h>
 
 #include <format>
 
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
+#include "plan/spec.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 
@@ -38,12 +40,23 @@ std::shared_ptr<arrow::Array> TextsInType(const arrow::Array& values, const tabl
   return Unwrap(texts.Finish());
 }
 
+// A kept row has no rank, and a dropped one the first. One that is neither gets a wrong one.
+std::shared_ptr<arrow::Int32Array> AsRanks(std::shared_ptr<arrow::Array> column) {
+  if (const auto* kept = dynamic_cast<const arrow::BooleanArray*>(column.get())) {
+    arrow::Int32Builder ranks;
+    for (const std::optional<bool> is_kept : *kept)
+      Check(is_kept == true ? ranks.AppendNull() : ranks.Append(is_kept ? 1 : 0));
+    column = Unwrap(ranks.Finish());
+  }
+  return std::static_pointer_cast<arrow::Int32Array>(column);
+}
+
 }  // namespace
 
 ResultColumns::ResultColumns(const JobSpec& job, const arrow::Schema& stored, const Snapshot& queries,
                              const Snapshot& base)
     : job_(job), query_id_type_(IdTypeOf(queries)), base_id_type_(IdTypeOf(base)) {
-  std::vector<std::string> names{"query_id", "rank", "base_id", "score"};
+  std::vector<std::string> names = FixedColumns::Of(job).names();
   for (int i = 1; i <= job_.queries().columns_size(); ++i) {
     names.push_back("query_" + CarriedName(queries, AttributeSchema(queries)->field(i)->name()));
   }
@@ -70,7 +83,8 @@ ResultColumns::ResultColumns(const JobSpec& job, const arrow::Schema& stored, co
     return table::CanBeId(id->type()) && (table.rows() == 0 || table::AreComparableIds(*id, *own) ||
                                           (job_.has_partition() && is_number(*id) && is_number(*own)));
   };
-  if (schema.field_names() == names && schema.field(kRank)->type()->Equals(arrow::int32()) &&
+  if (schema.field_names() == names &&
+      schema.field(kRank)->type()->Equals(job.has_dedup() ? arrow::boolean() : arrow::int32()) &&
       schema.field(kScore)->type()->Equals(arrow::float64()) && ids_agree(kQueryId, queries) &&
       ids_agree(kBaseId, base)) {
     return;
@@ -84,7 +98,7 @@ std::vector<std::string> ResultColumns::names() const { return columns_->field_n
 
 ResultRows ResultColumns::Decode(const arrow::RecordBatch& batch) const {
   return {.query_ids = QueryIds(*batch.column(kQueryId)),
-          .ranks = std::static_pointer_cast<arrow::Int32Array>(batch.column(kRank)),
+          .ranks = AsRanks(batch.column(kRank)),
           .base_ids = BaseIds(*batch.column(kBaseId)),
           .scores = std::static_pointer_cast<arrow::DoubleArray>(batch.column(kScore)),
           .query_values = Held(batch, kCarried, FirstBaseColumn()),

@@ -56,8 +56,9 @@ uint64_t JudgeApproximate(const JobSpec& job, const Answer& answer, Verdict& ver
     if (confirmed == answer.confirmed.end() ||
         ++copies[{match.score, match.id, match.carried}] > confirmed->second) {
       verdict.AddFault(answer.query, std::format("has {}, which is no match of it", Describe(match)));
-    } else if (!answer.truth.empty() && !before.IsBetter(answer.truth.back().score, match.score)) {
-      ++found;  // A tie with the k-th neighbour is as good as it.
+    } else if (job.has_dedup() ||
+               (!answer.truth.empty() && !before.IsBetter(answer.truth.back().score, match.score))) {
+      ++found;  // A tie with the k-th neighbour is as good as it, and any match drops a row.
     }
   }
   return found;

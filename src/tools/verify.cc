@@ -160,7 +160,7 @@ class Verifier {
   // Only for sampled queries is it then known how many rows they may have.
   bool SkipsRows() const {
     return !job_.differ_on().empty() || !job_.exclude().empty() || !job_.where().empty() ||
-           !job_.distinct_on().empty();
+           !job_.distinct_on().empty() || job_.has_dedup();
   }
   bool MayHaveFewer() const { return std::isfinite(WorstScore(job_)) || SkipsRows(); }
 

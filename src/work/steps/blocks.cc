@@ -8,6 +8,7 @@
 #include "join/query_sample.h"
 #include "plan/folders.h"
 #include "plan/heritage.h"
+#include "plan/spec.h"
 
 namespace nearjoin {
 namespace {

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from harness import INPUT, USAGE
+from harness import INPUT, USAGE, WRONG_RESULT
 from oracle import brute_force_dedup, make_table, read_rows, read_table
 
 ROWS = 500
@@ -46,10 +46,12 @@ def dedup(nearjoin, tmp_path):
             table = tmp_path / "table.parquet"
         option = "--max-distance" if metric == "l2" else "--min-score"
         limit = [] if option in options else [option, THRESHOLDS[metric]]
-        words = ["dedup", "--table", table, "--out", tmp_path / out, "--metric", metric, *limit, *options]
+        words = ["--table", table, "--out", tmp_path / out, "--metric", metric, *limit, *options]
         if code != 0:
-            return nearjoin.run(*words, code=code).stderr
-        run.report = nearjoin.json(*words)
+            return nearjoin.run("dedup", *words, code=code).stderr
+        run.report = nearjoin.json("dedup", *words)
+        if "--cluster" not in options:
+            run.verdict = nearjoin.json("verify", *words, "--sample", ROWS)
         return read_rows(tmp_path / out)
 
     return run
@@ -200,12 +202,42 @@ def test_an_empty_table_replaces_no_rows_unasked(dedup):
     assert dedup(table, "--where", "shop = 99", "--allow-empty") == []
 
 
+@pytest.mark.parametrize(
+    "row",
+    [
+        (True, None, None),
+        (True, 3, 1.0),
+        (None, 3, 1.0),
+        (False, None, None),
+        (False, 1, 1.0),
+        (False, 2, 1.0),
+    ],
+    ids=str,
+)
+def test_verify_finds_one_wrong_row(nearjoin, dedup, tmp_path, row):
+    rows = dedup(
+        make_table(np.ones((4, 2)), quality=[None, 1.0, np.nan, 2.0]),
+        "--prefer",
+        "quality DESC",
+        out="o.parquet",
+    )
+    assert rows[1] == (1, False, 3, 1.0)
+    rows[1] = (1, *row)
+    schema = pq.read_schema(tmp_path / "o.parquet")
+    pq.write_table(pa.table(list(zip(*rows, strict=True)), schema), tmp_path / "wrong.parquet")
+    options = ["--table", tmp_path / "table.parquet", "--min-score", 0.97, "--prefer", "quality DESC"]
+    nearjoin.run("verify", *options, "--out", tmp_path / "wrong.parquet", code=WRONG_RESULT)
+    plan = nearjoin.json("explain", *options)
+    assert (plan["queries"], plan["base_rows"], plan["k"]) == (4, 4, 1)
+
+
 def test_refusals_name_their_cause(nearjoin, dedup, tmp_path):
     table = crowded_table(tags=drawn([[1], []]))
     assert "'tags' is list" in dedup(table, "--prefer", "tags", code=USAGE)
     assert "empty name" in dedup(table, "--prefer", "shop,", code=USAGE)
     assert "shop" in dedup(table, "--prefer", "shpo DESC", code=INPUT)
     assert "--max-distance" in dedup(table, "--min-score", 1, metric="l2", code=USAGE)
+    assert "one filter" in dedup(table, "--where", "shop = 1", "--base-where", "shop = 2", code=USAGE)
     repeated = dedup(crowded_table(np.arange(ROWS) % (ROWS - 1)), code=INPUT)
     assert "id '0' is repeated" in repeated and "with --row-ids" in repeated
     without = ["dedup", "--table", tmp_path / "table.parquet", "--out", tmp_path / "out"]
@@ -226,7 +258,7 @@ def test_approx_finds_the_asked_share_of_the_drops_and_every_copy(nearjoin, dedu
     approx = [*limit, "--approx", "--recall", 0.9]
     found = dedup(table, *approx, metric=metric)
     report = dedup.report
-    assert report["method"] == "approx"
+    assert report["method"] == "approx" and dedup.verdict["recall"] > 0.85
 
     true_drops, drops = (np.array([not row[1] for row in result]) for result in (exact, found))
     is_copy = np.ones(rows, bool)
