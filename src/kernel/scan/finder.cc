@@ -150,7 +150,13 @@ class Finder {
     } else if (probed_) {
       VisitProbedLists(queries);
     } else if (!cell_map_.cells().empty()) {
-      RunTasks({{queries, {0, static_cast<uint32_t>(cell_map_.cells().size())}}}, homes_);
+      // Every row scores 0 with a zero query, so under a higher floor it need visit no cell.
+      std::vector<uint32_t> hopeful(queries.begin(), queries.end());
+      std::erase_if(hopeful, [&](uint32_t query) {
+        return queries_.facts[query].kind == QueryFacts::Kind::kZero && top_k_[query].least_merit > 0;
+      });
+      if (hopeful.empty()) return;
+      RunTasks({{hopeful, {0, static_cast<uint32_t>(cell_map_.cells().size())}}}, homes_);
     }
   }
 
