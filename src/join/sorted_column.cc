@@ -8,6 +8,7 @@
 #include <cmath>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 
 #include "base/arrow_status.h"
@@ -52,28 +53,35 @@ void WithKeys(const arrow::Array& column, const auto& visit) {
   }
 }
 
-template <typename Key>
-struct KeyedRow {
-  uint32_t value;
-  Key key;
-};
+// Eight bytes of the text from `offset` on, with zeros after its end.
+uint64_t WordOf(std::string_view text, size_t offset) {
+  uint64_t word = 0;
+  if (offset < text.size()) text.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
+  return __builtin_bswap64(word);
+}
 
-// The rows that have keys, in their order.
-template <typename Key>
-auto SortByKey(const arrow::Array& column, const auto& key_at) {
-  constexpr bool kIsWord = std::is_same_v<Key, uint64_t>;
-  std::vector<std::conditional_t<kIsWord, hwy::K64V64, KeyedRow<Key>>> rows;
-  rows.reserve(column.length());
-  for (uint32_t row = 0; std::cmp_less(row, column.length()); ++row) {
-    if (const auto key = column.IsValid(row) ? key_at(row) : std::nullopt)
-      rows.push_back({.value = row, .key = *key});
+// Sorts the rows that are the values. Texts agree before `offset`, and go by one word at a time while many
+// do.
+void SortByKey(std::span<hwy::K64V64> rows, const auto& key_at, size_t offset = 0) {
+  constexpr size_t kFewestByWords = 32;
+  constexpr size_t kMostBytesByWords = 128;
+  using Key = decltype(key_at(0))::value_type;
+  if constexpr (std::is_same_v<Key, uint64_t>) {
+    for (hwy::K64V64& row : rows) row.key = *key_at(row.value);
+    return hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
+  } else if constexpr (std::is_same_v<Key, std::string_view>) {
+    const auto goes_on = [&](const hwy::K64V64& row) { return key_at(row.value)->size() > offset; };
+    if (rows.size() >= kFewestByWords && offset < kMostBytesByWords && std::ranges::any_of(rows, goes_on)) {
+      for (hwy::K64V64& row : rows) row.key = WordOf(*key_at(row.value), offset);
+      hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
+      for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
+        end = std::find_if(first, rows.end(), [&](const hwy::K64V64& row) { return row.key != first->key; });
+        if (end - first > 1) SortByKey({first, end}, key_at, offset + sizeof(uint64_t));
+      }
+      return;
+    }
   }
-  if constexpr (kIsWord) {
-    hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
-  } else {
-    std::ranges::sort(rows, std::less(), &KeyedRow<Key>::key);
-  }
-  return rows;
+  std::ranges::sort(rows, std::less(), [&](const hwy::K64V64& row) { return *key_at(row.value); });
 }
 
 void AppendInOrder(uint64_t word, std::string& bytes) {
@@ -124,13 +132,18 @@ SortedColumn::SortedColumn(const ArrayPtr& column) : valid_(column->length() - c
   if (wide->type_id() == arrow::Type::LARGE_BINARY) texts_ = wide;
   WithKeys(*wide, [&](const auto& key_at) {
     using Key = decltype(key_at(0))::value_type;
-    const auto rows = SortByKey<Key>(*wide, key_at);
+    std::vector<hwy::K64V64> rows;
+    rows.reserve(valid_);
+    for (int64_t row = 0; row < wide->length(); ++row) {
+      if (wide->IsValid(row) && key_at(row)) rows.push_back({.value = static_cast<uint64_t>(row)});
+    }
+    SortByKey(rows, key_at);
     ordered_ = rows.size();
     ranks_.resize(wide->length());
     for (int64_t row = 0; row < wide->length(); ++row) ranks_[row] = wide->IsValid(row) ? ordered_ : valid_;
     std::vector<Key>& keys = keys_.emplace<std::vector<Key>>(rows.size());
     for (uint32_t rank = 0; rank < ordered_; ++rank) {
-      keys[rank] = rows[rank].key;
+      keys[rank] = *key_at(rows[rank].value);
       ranks_[rows[rank].value] = rank;
     }
   });
