@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal, get_args, get_origin
 
-from bench.fleet import jobs, parts, records, servers
+from bench.fleet import jobs, parts, phases, records, servers
 from bench.fleet.machine import Machine
 
 STEPS: list[Callable[..., None]] = [
@@ -23,7 +23,7 @@ STEPS: list[Callable[..., None]] = [
         parts.verdict,
         parts.tenth,
     ),
-    *(records.meter, records.logs, records.account, servers.stop),
+    *(records.meter, records.logs, phases.account, phases.tails, servers.stop),
 ]
 
 

@@ -1,13 +1,8 @@
 """Each machine's CPU account, and its logs in a size that can be fetched from hundreds."""
 
-import bisect
-import csv
 import gzip
-import itertools
-import json
 import math
 import os
-import statistics
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -65,26 +60,3 @@ def logs(home: Path, to: Path, kilobytes: int = 64) -> None:
                 break
             kept = kept * 2 // 3
         room -= (to / f"{file.name}.gz").write_bytes(packed)
-
-
-def account(_: Path, fetched: Path, report: Path) -> None:
-    """Sums up each cpu.csv.gz below a folder, by role, over the time of the job in a JOB-report.json.gz."""
-    job = json.loads(gzip.decompress(report.read_bytes()))
-    start = job["submitted_us"] / 1e6
-    roles: dict[str, list[list[float]]] = {}
-    for file in fetched.rglob("cpu.csv.gz"):
-        lines = list(csv.reader(gzip.decompress(file.read_bytes()).decode().splitlines()))
-        times = [int(line[0]) for line in lines]
-        first = max(0, bisect.bisect_right(times, start) - 1)
-        during = lines[first : bisect.bisect_left(times, start + job["seconds"]) + 1]
-        # A server's counters start again with it.
-        spent = [
-            sum(max(0, float(after[at]) - float(before[at])) for before, after in itertools.pairwise(during))
-            for at in range(3, 3 + len(COUNTERS))
-        ]
-        role = max(line[1] for line in during) or "other"
-        roles.setdefault(role, []).append([*spent, max(int(line[2]) for line in during)])
-    for role, machines in sorted(roles.items()):
-        columns = zip((*COUNTERS, "server_mb"), zip(*machines, strict=True), strict=True)
-        figures = [f"{name} {statistics.median(values):.0f} ({max(values):.0f})" for name, values in columns]
-        print(f"{len(machines)} x {role}, median (most):", ", ".join(figures))
