@@ -66,5 +66,5 @@ def tails(_: Path, logs: list[Path], report: Path) -> None:
         latest = ", ".join(f"{worker} ({len(workers[worker])})" for _, worker in ends[-3:])
         print(
             f"{phases[step]['activity']}: began {phases[step]['began_seconds']:.0f}, half {half:.0f},",
-            f"90% {most:.0f}, last {last:.0f}. {len(ends)} workers with {usual:.0f} tasks each. Last: {latest}",
+            f"90% {most:.0f}, last {last:.0f}. {len(ends)} workers, {usual:.0f} tasks each. Last: {latest}",
         )

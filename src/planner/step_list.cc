@@ -52,9 +52,9 @@ void CutTables(Plan& plan) {
 void ListJoinSteps(Plan& plan) {
   CutTables(plan);
   // Stripes that workers still hold need no reader.
-  plan.mutable_layout()->set_answers_at_readers(UsesQuarter(plan) && StripesAreGathered(plan) &&
-                                                plan.fleet().experience().stripes_name() !=
-                                                    NameOfStripes(plan));
+  const Experience& known = plan.fleet().experience();
+  const bool are_held = known.stripes() > 0 && known.stripes_name() == NameOfStripes(plan);
+  plan.mutable_layout()->set_answers_at_readers(UsesQuarter(plan) && StripesAreGathered(plan) && !are_held);
   if (!plan.query_ranges().empty()) return ListSteps(plan);
   // The base's invalid rows count even so.
   if (IndexOf(plan) == nullptr) AddReading(plan, Step::READ_BASE, plan.chunks_size(), Step::NOTHING);

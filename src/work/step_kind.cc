@@ -39,6 +39,11 @@ const StepKind& KindOf(const Plan& plan, Step::Kind kind) { return FamiliesOf(pl
 
 const StepKind& KindAt(const Plan& plan, uint32_t step) { return KindOf(plan, StepAt(plan, step).kind()); }
 
+bool AreSmall(const Plan& plan, uint32_t step, Selection::Table table) {
+  return table != Selection::ROWS || StepAt(plan, step).keeping() == Step::FINDING ||
+         KindAt(plan, step).has_small_products;
+}
+
 bool IsBlock(const Step& step) { return FamiliesOf(Plan::default_instance()).kinds.at(step.kind()).is_block; }
 
 void ListSteps(Plan& plan) {

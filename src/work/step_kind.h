@@ -42,6 +42,8 @@ struct StepKind {
 const StepKind& KindOf(const Plan& plan, Step::Kind kind);
 const StepKind& KindAt(const Plan& plan, uint32_t step);
 bool IsBlock(const Step& step);
+// Samples, counts and findings are, unlike the rows of the tables.
+bool AreSmall(const Plan& plan, uint32_t step, Selection::Table table);
 
 // Lets each family add its steps. The plan has its layout, and its tables are cut into tasks.
 void ListSteps(Plan& plan);

@@ -42,17 +42,21 @@ PartChecks::PartChecks(Runtime& runtime, const Plan& plan,
 }
 
 Detached PartChecks::Run(std::shared_ptr<const std::vector<Receipt>> receipts) {
+  // The workers begin while the leader lists the parts.
+  lots_ = LotsOf(*plan_, *receipts);
+  if (lots_.size() > 1) first_number_ = runtime_.Random();
+  for (size_t lot = 0; lot < lots_.size(); ++lot) open_.insert(lot);
+  untaken_ = open_;
+  // The first lot is the leader's, so the checks cannot end before the listing.
+  untaken_.erase(0);
   const Found missing = co_await scope_.Persist(
       [&store = runtime_.store(), plan = plan_, receipts] {
         return UnlessOutputIsLost(store, *plan,
                                   [&] { return TasksWithMissingParts(store, *plan, *receipts); });
       },
       failed_);
-  if (missing && missing->empty()) lots_ = LotsOf(*plan_, *receipts);
-  if (lots_.empty()) co_return Finish(missing);
-  if (lots_.size() > 1) first_number_ = runtime_.Random();
-  for (size_t lot = 0; lot < lots_.size(); ++lot) open_.insert(lot);
-  for (untaken_ = open_; !open_.empty();) {
+  if (!missing || !missing->empty() || lots_.empty()) co_return Finish(missing);
+  for (untaken_.insert(0); !open_.empty();) {
     const size_t lot = *(untaken_.empty() ? open_ : untaken_).begin();
     untaken_.erase(lot);
     const double began = runtime_.Now();

@@ -227,6 +227,10 @@ void Scheduler::Tick() {
   Place();
   Relieve();
   RelieveReaders();
+  if (now >= lag_due_at_) {
+    lag_due_at_ = now + kPingSeconds;
+    laggards_ = board_.Laggards(crew_.members());
+  }
   ShareChecks();
   // The products that a task takes may wait for any earlier finding, as rows wait for their lists.
   bool awaits_finding = false;
@@ -325,6 +329,8 @@ bool Scheduler::Grant(const Address& worker) {
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
     // Every stripe needs rows of every reader, so the slowest would set the pace of the whole exchange.
     if (step.reads_input() && HeartbeatOf(worker).is_swamped()) continue;
+    // It would set that of the work beside the chunks too.
+    if (step.kind() == Step::READ_BASE && laggards_.contains(worker)) continue;
     if (step.has_gives_way_to() && !board_.LeasesOf(*FindStep(plan_, step.gives_way_to())).nearly_done())
       continue;
     // While many wait for the store, it is the likely cause of a late read. A block may wait behind others.

@@ -124,6 +124,8 @@ class Scheduler {
   bool are_most_idle_ = false;
   double whole_at_ = runtime_.Now();         // When the blocks last waited for no rows.
   std::map<Address, double> swamped_since_;  // And hardly any other.
+  std::set<Address> laggards_;
+  double lag_due_at_ = 0;
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;

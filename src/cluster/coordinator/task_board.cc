@@ -10,6 +10,13 @@
 #include "work/step_kind.h"
 
 namespace nearjoin {
+namespace {
+
+// A worker lags if it has so many times the mean of the waiting tasks, and a few more.
+constexpr double kLagFactor = 1.5;
+constexpr double kLagSlack = 2;
+
+}  // namespace
 
 TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> resumed)
     : plan_(plan), receipts_(std::move(resumed)) {
@@ -93,6 +100,30 @@ bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
   const auto kept = copies_.find({step, worker});
   return most == 0 ||
          leases_[step].TasksOf(worker).size() + (kept == copies_.end() ? 0 : kept->second) < most;
+}
+
+std::set<Address> TaskBoard::Laggards(const std::set<Address>& crew) const {
+  std::map<Address, double> waiting;
+  double mean = 0;
+  for (const uint32_t number : active_) {
+    const Step& step = StepAt(plan_, number);
+    if (!step.has_beside() || !step.has_overlaps()) continue;
+    const auto waits = [&](TaskId task) {
+      return task.step == step.overlaps() && leases_[number].IsOpen(task.index);
+    };
+    for (const Address& worker : crew) {
+      const auto kept = products_of_.find(worker);
+      if (kept == products_of_.end()) continue;
+      const auto tasks = static_cast<double>(std::ranges::count_if(kept->second, waits));
+      waiting[worker] += tasks;
+      mean += tasks / static_cast<double>(crew.size());
+    }
+  }
+  std::set<Address> laggards;
+  for (const auto& [worker, tasks] : waiting) {
+    if (tasks > kLagFactor * mean + kLagSlack) laggards.insert(worker);
+  }
+  return laggards;
 }
 
 const Address* TaskBoard::KeeperOf(TaskId task) const {

@@ -45,6 +45,8 @@ class TaskBoard {
   const std::vector<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
   // Those that another worker had first, in steps where they take up room. Nobody is sent to fetch them.
   const std::set<TaskId>& SparesOf(const Address& worker) { return spares_of_[worker]; }
+  // Those with far more tasks waiting beside their products than the others have.
+  std::set<Address> Laggards(const std::set<Address>& crew) const;
   // Null if nobody has it in memory.
   const Address* KeeperOf(TaskId task) const;
   // The tasks whose keepers have changed since the last call.

@@ -52,9 +52,10 @@ Caller Calls::OnQuestion(const Address& from, const Question& question) {
   return caller;
 }
 
-void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
-  auto seal = [prepare = std::move(prepare), is_own = caller->first == runtime_.address(),
-               number = caller->second, identity = identity_]() -> std::variant<Reply, PeerMessage> {
+void Calls::Give(const Caller& caller, std::function<Reply()> prepare, bool is_small) {
+  const bool is_own = caller->first == runtime_.address();
+  auto seal = [prepare = std::move(prepare), is_own, number = caller->second,
+               identity = identity_]() -> std::variant<Reply, PeerMessage> {
     Reply reply = prepare();
     if (is_own) return reply;
     PeerMessage message;
@@ -68,7 +69,8 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
     return message;
   };
   giving_.Enter(
-      scope_, [this, caller, seal = std::move(seal), asked_at = runtime_.Now()](const Turnstile::Turn& turn) {
+      scope_,
+      [this, caller, seal = std::move(seal), asked_at = runtime_.Now()](const Turnstile::Turn& turn) {
         if (runtime_.Now() - asked_at > kLongQueueSeconds)
           swamped_until_ = runtime_.Now() + kLongQueueSeconds;
         const auto send = [this, caller, turn](std::variant<Reply, PeerMessage> prepared) {
@@ -77,7 +79,8 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
           peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
         };
         scope_.Try(Scope::Lane::kStore, 0, seal, send, on_error_);
-      });
+      },
+      /*is_urgent=*/is_small || is_own);
 }
 
 void Calls::Confirm(const Caller& caller, bool agrees) {

@@ -53,7 +53,8 @@ class Calls {
   // For a question that is meant for another worker.
   void PassOn(const Caller& caller, Question question);
   // Runs `prepare` off the loop, a few at a time, since each makes a copy of its rows.
-  void Give(const Caller& caller, std::function<Reply()> prepare);
+  // The tables' rows queue for seconds at a busy reader. What is small, or for this worker, passes them.
+  void Give(const Caller& caller, std::function<Reply()> prepare, bool is_small = false);
 
   // For a question that asks for no rows.
   void Confirm(const Caller& caller, bool agrees);

@@ -16,12 +16,6 @@ constexpr size_t kQuestionsAtOnce = 128;
 constexpr uint64_t kBytesAtOnce = 4 * kMiB;
 constexpr double kFirstPauseSeconds = 0.001;
 
-// Samples, counts and findings are, unlike the rows of the tables.
-bool IsSmall(const Plan& plan, const Need& need) {
-  return need.selection.table() != Selection::ROWS || StepAt(plan, need.step).keeping() == Step::FINDING ||
-         KindAt(plan, need.step).has_small_products;
-}
-
 }  // namespace
 
 Inflow::Inflow(JobContext& context, Need need, OnPiece on_piece, size_t products_per_question,
@@ -114,8 +108,9 @@ void Inflow::Ask(const Address& keeper, const std::vector<uint32_t>& tasks) {
       return now != nullptr && *now == keeper;
     });
   };
-  context_.calls.Ask(scope_, keeper, std::move(question), on_reply,
-                     {.waits = still_keeps, .detours = IsSmall(context_.plan(), need_)});
+  context_.calls.Ask(
+      scope_, keeper, std::move(question), on_reply,
+      {.waits = still_keeps, .detours = AreSmall(context_.plan(), need_.step, need_.selection.table())});
 }
 
 void Inflow::Read(uint32_t index) {

@@ -27,12 +27,15 @@ void Relay::AnswerWaiting() {
 
 void Relay::OnQuestion(const Caller& caller, uint32_t piece) {
   if (!whole_ && piece >= pieces_.size()) return void(waiting_.emplace_back(caller, piece));
-  context_.calls.Give(caller, [rows = whole_ ? whole_ : pieces_[piece],
-                               first = whole_ ? piece * kPieceBytes : 0, hash = hash_] {
-    const std::string_view bytes = BytesIn(*rows);
-    return Reply{.rows = RowsOfBytes(std::string(bytes.substr(std::min(first, bytes.size()), kPieceBytes))),
-                 .edition = hash};
-  });
+  context_.calls.Give(
+      caller,
+      [rows = whole_ ? whole_ : pieces_[piece], first = whole_ ? piece * kPieceBytes : 0, hash = hash_] {
+        const std::string_view bytes = BytesIn(*rows);
+        return Reply{
+            .rows = RowsOfBytes(std::string(bytes.substr(std::min(first, bytes.size()), kPieceBytes))),
+            .edition = hash};
+      },
+      /*is_small=*/true);
 }
 
 void Relay::Tick(bool is_made) {

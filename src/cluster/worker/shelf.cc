@@ -5,6 +5,7 @@
 
 #include "base/arithmetic.h"
 #include "exchange/tallies.h"
+#include "work/step_kind.h"
 #include "work/steps/scan.h"
 
 namespace nearjoin {
@@ -74,25 +75,31 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
     });
   }
   if (AreTallies(table)) {
-    return context_.calls.Give(caller, [tasks, tallied, ranges = question.selection()] {
-      return Reply{.rows = TallyRanges(tallied, ranges), .tasks = tasks};
-    });
+    return context_.calls.Give(
+        caller,
+        [tasks, tallied, ranges = question.selection()] {
+          return Reply{.rows = TallyRanges(tallied, ranges), .tasks = tasks};
+        },
+        /*is_small=*/true);
   }
   // An answer that crosses no network is best given whole, since pieces would be copied once more.
   const bool is_own = caller->first == context_.runtime.address();
   uint64_t most_bytes = is_own ? UINT64_MAX : kAnswerBytes;
   if (question.selection().has_most_bytes())
     most_bytes = std::min(most_bytes, question.selection().most_bytes() + 1);
-  context_.calls.Give(caller, [work = context_.work, is_own, most_bytes, tasks = std::move(tasks),
-                               tables = std::move(tables), selection = question.selection()] {
-    Reply reply;
-    if (!is_own) reply.picks = KeyedRows::PickFrom(tables, selection, most_bytes);
-    size_t taken = reply.picks.size();
-    if (taken == 0)
-      std::tie(reply.rows, taken) = KeyedRows::SelectFrom(tables, selection, most_bytes, work->pool());
-    reply.tasks.assign(tasks.begin(), tasks.begin() + static_cast<ptrdiff_t>(taken));
-    return reply;
-  });
+  context_.calls.Give(
+      caller,
+      [work = context_.work, is_own, most_bytes, tasks = std::move(tasks), tables = std::move(tables),
+       selection = question.selection()] {
+        Reply reply;
+        if (!is_own) reply.picks = KeyedRows::PickFrom(tables, selection, most_bytes);
+        size_t taken = reply.picks.size();
+        if (taken == 0)
+          std::tie(reply.rows, taken) = KeyedRows::SelectFrom(tables, selection, most_bytes, work->pool());
+        reply.tasks.assign(tasks.begin(), tasks.begin() + static_cast<ptrdiff_t>(taken));
+        return reply;
+      },
+      AreSmall(context_.plan(), question.step(), table));
 }
 
 void Shelf::Describe(Heartbeat& heartbeat) const {

@@ -1,4 +1,5 @@
-// Lets only so many pieces of work be under way at once, in the order in which they came.
+// Lets only so many pieces of work be under way at once, in the order in which they came. Urgent ones go
+// before the others.
 #pragma once
 
 #include <deque>
@@ -19,8 +20,9 @@ class Turnstile {
       : runtime_(runtime), width_(width), on_idle_(std::move(on_idle)) {}
 
   // Calls `begin` when its turn has come, perhaps at once, unless `owner` is destroyed first.
-  void Enter(const Scope& owner, std::function<void(Turn)> begin) {
-    waiting_.emplace_back(owner.life(), std::move(begin));
+  void Enter(const Scope& owner, std::function<void(Turn)> begin, bool is_urgent = false) {
+    waiting_.emplace(is_urgent ? waiting_.begin() + urgent_++ : waiting_.end(), owner.life(),
+                     std::move(begin));
     SetWidth(width_);
   }
 
@@ -28,6 +30,7 @@ class Turnstile {
     for (width_ = width; !waiting_.empty() && (running_ < width_ || !*waiting_.front().first);) {
       const auto [life, begin] = std::move(waiting_.front());
       waiting_.pop_front();
+      if (urgent_ > 0) --urgent_;
       if (!*life) continue;
       ++running_;
       begin(Turn(this, [this, life = scope_.life()](void* /*self*/) { *life ? Leave() : void(); }));
@@ -57,6 +60,7 @@ class Turnstile {
   std::function<void()> on_idle_;
   size_t running_ = 0;
   std::deque<std::pair<Life, std::function<void(Turn)>>> waiting_;
+  ptrdiff_t urgent_ = 0;  // The first of those.
   double seconds_in_use_ = 0;
   std::optional<double> in_use_since_;
   Scope scope_{runtime_};

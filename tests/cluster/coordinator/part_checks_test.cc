@@ -68,6 +68,27 @@ TEST_F(PartChecksTest, WorkersRelieveTheLeader) {
   EXPECT_EQ(runtime.pending_work(), 0);
 }
 
+TEST_F(PartChecksTest, WorkersBeginAtOnceButOnlyTheLeadersListingEndsTheChecks) {
+  store.Delete("/out/" + PathOf(kTasks - 1));
+  ScriptedRuntime leader{"leader", store};
+  PartChecks fresh(
+      leader, plan, receipts, [this](PartChecks::Found tasks) { found = std::move(tasks); },
+      [](const Error& error) { ADD_FAILURE() << error.what(); });
+  fresh.Share({"a", "b", "c", "d"}, 100);
+  const auto asked = leader.TakeSent();
+  EXPECT_THAT(asked, SizeIs(3));
+  for (const auto& question : asked) {
+    OpinionAnswer answer;
+    answer.set_number(question.message.opinion_question().number());
+    answer.set_found("");
+    fresh.Hear(question.to, answer);
+  }
+  leader.Advance(0);
+  EXPECT_FALSE(found);
+  leader.Settle();
+  EXPECT_THAT(found, Optional(ElementsAre(Property(&Task::index, kTasks - 1))));
+}
+
 TEST_F(PartChecksTest, OnlyTheLeaderFindsDamageAndItWaitsForNobody) {
   store.Put("/out/" + PathOf(kTasks - 1), "rowz");
   Answer(Share({"a", "b", "c"}).at(0), false);

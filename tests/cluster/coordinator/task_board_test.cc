@@ -37,6 +37,27 @@ TEST(TaskBoard, AStepStartsWhenThoseBeforeItHaveFinished) {
   EXPECT_EQ(*board.KeeperOf({kReading, 1}), "b");
 }
 
+TEST(TaskBoard, AWorkerLagsOnlyWhileItHasFarMoreTasksBesideItsRowsThanTheOthers) {
+  Plan plan = SmallPlan(4);
+  for (Step& step : *plan.mutable_steps()) step.set_tasks(40);
+  Step& answering = *plan.mutable_steps(kScoring);
+  answering.clear_after();
+  answering.set_beside(Step::READ_QUERIES);
+  answering.set_overlaps(kReading);
+  TaskBoard board(plan, false, {});
+  const std::set<Address> crew{"a", "b", "c", "d"};
+  for (uint32_t first = 0; const Address& worker : crew) {
+    std::vector<TaskId> products(10);
+    for (TaskId& product : products) product = {kReading, first++};
+    board.NoteProducts(worker, products);
+  }
+  EXPECT_THAT(board.Laggards(crew), IsEmpty());
+  for (uint32_t task = 10; task < 40; ++task) board.Finish("b", ReceiptFor({kScoring, task}), 0);
+  EXPECT_THAT(board.Laggards(crew), ElementsAre("a"));
+  for (uint32_t task = 0; task < 8; ++task) board.Finish("a", ReceiptFor({kScoring, task}), 0);
+  EXPECT_THAT(board.Laggards(crew), IsEmpty());
+}
+
 TEST(TaskBoard, AnInheritedBlockCountsInAllItsStepsOrInNone) {
   Plan plan = SmallPlan(2);
   *plan.add_steps() = Step(plan.steps(kScoring));

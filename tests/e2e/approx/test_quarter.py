@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from harness import wait_until
 from oracle import make_table, read_rows, write_inputs
 from vectors import DIMS, clustered, recalls
 
@@ -44,6 +45,21 @@ def test_readers_and_stripes_learn_the_same_rule(nearjoin, cluster, tmp_path):
         assert not phases_of(report, "answering a sample")
         assert report["recall"] == first["recall"]
         assert read_rows(tmp_path / "out") == rows
+
+
+def test_readers_answer_again_once_the_kept_stripes_are_gone(nearjoin, start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    join = approx_join(tmp_path, clustered(QUERIES, 0, seed=1)[0], clustered(BASE_ROWS, 0, seed=2)[0])
+    join += [*ON_QUARTER, "--cluster", cluster.file, "--stripe-by", "lists", "--min-workers", 2]
+    nearjoin.run(*join)
+    rows, old = read_rows(tmp_path / "out"), list(cluster.workers)
+    for worker in old:
+        cluster.kill(worker)
+    wait_until(lambda: not any(worker["alive"] for worker in cluster.status()["workers"]))
+    for worker in old:
+        cluster.restart(worker)
+    assert phases_of(nearjoin.json(*join), "answering a sample on a quarter")
+    assert read_rows(tmp_path / "out") == rows
 
 
 def test_the_rule_does_not_wait_for_the_last_read(nearjoin, cluster, tmp_path):

@@ -87,7 +87,7 @@ def test_every_step_of_a_run_on_real_machines(run, tmp_path):
     run("client", "finish", "--work", "generate")
     assert [len(list(drive.glob("fleet/**/*.parquet"))) for drive in tmp_path.glob("drives/*")] == [33] * 3
 
-    start(HEADS, "coordinator")
+    start(HEADS, "coordinator", "--options=--verbose")
     start(WORKERS, "worker", "--options", "--threads 1 --memory 1G")
     run("client", "crew", "--seconds", 120)
     run("client", "submit", "--job", "calm")
@@ -134,5 +134,7 @@ def test_every_step_of_a_run_on_real_machines(run, tmp_path):
     noisy = texts[fetched / "worker0/noisy.log.gz"].split()
     assert (noisy[0], noisy[-1]) == ("first", "last")
     assert (kits / "node/secret").read_text() not in "".join(texts.values())
-    lines = run("desk", "account", "--fetched", fetched, "--report", fetched / "client/calm-report.json.gz")
+    report = ["--report", fetched / "client/calm-report.json.gz"]
+    lines = run("desk", "account", "--fetched", fetched, *report)
     assert sum(int(line.split()[0]) for line in lines.splitlines()) == len(MACHINES)
+    assert "scoring: began" in run("desk", "tails", "--logs", *fetched.glob("head*/server.log.gz"), *report)
