@@ -78,3 +78,18 @@ with a slower search. In one process, all of the elevator's reads came from the 
 
 An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that. The planner now takes an elevator only if it leaves as much room as the other layout,
 so **most joins with string ids, `--distinct-on` or `--exclude` keep the old path**. A revision with smaller blocks, when one passes its bound, would cure the kind, and `-k all` in passes too.
+
+## Rounds that meet every stripe
+
+On 356 real workers, a sample that was answered on the stripes had not ended after 305 s, with the cores idle for four fifths of the time. Each of its 44 blocks had at most 16 tiles open, or 256 small ones, and widened over 27 steps.
+Every tile that opened after the elevator had passed its stripe cost another stop, with new codes. Queries that run short, and so meet every row, had the same trap.
+
+Such tiles now ride like parked ones, in any number. A round begins with all visits to as many holders as the owner has room for without floors, which for the sample is all or most of them.
+
+| Stops for the sample, over the stripes | Before | Tiles ride, and the round widens faster | **It also begins wide** |
+|---|---|---|---|
+| 1M x 3M x 128 on six workers, 240 stripes, **measured** | 6.4, in 2.8 s | 3.4, in 1.3 s | 2.0, in 1.0 s |
+| The same under `--exclude-self`, where the whole sample meets every row | 5.7, in 2.9 s | 2.0, in 1.4 s | 2.0, in 1.0 s |
+| 192 stripes on 16 **simulated** workers | 1.9, in 92 s | | 1.0, in 30 s |
+
+The second sweep on real processes is likely for the blocks that began last, since a whole sweep takes only half a second there. No fleet has run this.

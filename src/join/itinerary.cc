@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/choices.h"
 #include "base/hash.h"
 #include "ivf/sizing.h"
@@ -25,6 +26,9 @@ namespace {
 constexpr uint32_t kWidthAfterHome = 5;
 // The whole job waits for the sample, each widening for its slowest holder, and its rows are few.
 constexpr double kGrowthOfSample = 4;
+// See ForElevators.
+constexpr size_t kSpansWithoutFloors = 4;
+constexpr double kGrowthOfHolders = 4;
 // A small key's list may lie across the end of a stripe.
 constexpr size_t kFirstWidthByKey = 2;
 
@@ -35,6 +39,18 @@ Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   const auto shared = std::make_shared<const Party>(std::move(party));
   for (uint32_t index = 0; index < layout.stripes(); ++index)
     round.visits.push_back({pass * layout.stripes() + index, shared, /*may_sketch=*/true});
+  return round;
+}
+
+// A visit that opens after an elevator has passed its stripe costs another stop. And a holder takes one stripe
+// at a time, with the latest floors. So a round of so many queries begins with all visits to as many holders as
+// the owner has room for, and widens by holders.
+Round ForElevators(Round round, const Layout& layout, size_t queries) {
+  if (!layout.has_elevator() || !round.widens || round.visits.empty() || queries == 0) return round;
+  const size_t of_holder = DivideUp(round.visits.size() * layout.stripes_per_worker(), layout.stripes());
+  const size_t holders = DivideUp(kSpansWithoutFloors * layout.span_rows(), queries);
+  round.first_width = std::min(round.visits.size(), holders * of_holder);
+  round.least_growth = kGrowthOfHolders * static_cast<double>(of_holder);
   return round;
 }
 
@@ -148,16 +164,18 @@ Round WithEverywhere(Round round, const Layout& layout, uint32_t pass, Party par
 
 class Everywhere final : public Itinerary {
  public:
-  explicit Everywhere(const Journey& journey) : layout_(journey.plan.layout()), pass_(journey.step.pass()) {}
+  explicit Everywhere(const Journey& journey)
+      : layout_(journey.plan.layout()), pass_(journey.step.pass()), queries_(journey.queries.size()) {}
 
   uint32_t rounds() const override { return 1; }
   Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override {
-    return VisitAll(layout_, pass_, {.all_but = true});
+    return ForElevators(VisitAll(layout_, pass_, {.all_but = true}), layout_, queries_);
   }
 
  private:
   const Layout& layout_;
   uint32_t pass_;
+  size_t queries_;
 };
 
 // Each query first visits its home, the stripe that holds its own list. That gives it nearly its final floor
@@ -294,7 +312,8 @@ class Probed final : public Itinerary {
 
   Round WithAllRows(Round round, Party party) const {
     for (const uint32_t query : party.queries) round.dues.everywhere += Hash(queries_.positions()[query]);
-    return WithEverywhere(std::move(round), layout_, pass_, std::move(party));
+    const size_t queries = party.queries.size();
+    return ForElevators(WithEverywhere(std::move(round), layout_, pass_, std::move(party)), layout_, queries);
   }
 
   // A block of near queries is at home where its keys lie. Other queries are so with their nearest lists.
@@ -363,6 +382,7 @@ class Sampled final : public Itinerary {
                                        journey.findings.spiller != nullptr),
                             layout, pass, std::move(others));
     round_.least_growth = kGrowthOfSample;
+    round_ = ForElevators(std::move(round_), layout, keys.size());
   }
 
   uint32_t rounds() const override { return 1; }

@@ -18,6 +18,7 @@ struct Scale {
   uint32_t dims = 64;
   bool probes = false;       // The join is APPROX, and a fifth of its queries fall in a few large clusters.
   uint32_t most_chunks = 0;  // If set, the chunks are so few and larger, which is far quicker to simulate.
+  bool sweeps_sample = false;  // It is answered on the stripes, whose codes do not fit.
   Tuning tuning;
   bool sorted = false;  // The base, by cluster.
   // Otherwise each block asks one reader for its queries and not all, which is far quicker to simulate.

@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "cluster/timeouts.h"
+#include "base/choices.h"
 #include "sim/endings.h"
 #include "sim/forced_work.h"
 #include "sim/scale.h"
@@ -301,6 +302,42 @@ TEST_F(Simulator, OnlyTheSearchFollowsTheLastReadOfAJoinThatProbes) {
   EXPECT_LT(end_of("grouping the queries"), end_of("reading the queries") + 2);
   EXPECT_LT(end_of("choosing how far to probe"), end_of("reading the base") / 2);
   EXPECT_LT(end_of("loading the base"), end_of("reading the base") + 3);
+}
+
+// Counts the stops that lose a stripe's codes, until the first search of parked tiles.
+class StopCounter final : public Chooser {
+ public:
+  StopCounter() { installed = this; }
+  ~StopCounter() override { installed = nullptr; }
+
+  bool Choose(std::string_view /*name*/, Scope /*scope*/, bool usual) override { return usual; }
+  uint64_t Size(std::string_view /*name*/, uint64_t /*least*/, uint64_t usual) override { return usual; }
+  void Note(std::string_view shortcut) override {
+    has_scored_ |= shortcut == "joined tiles";
+    stops += shortcut == "dropped codes" && !has_scored_ ? 1 : 0;
+  }
+
+  uint32_t stops = 0;
+
+ private:
+  bool has_scored_ = false;
+};
+
+TEST_F(Simulator, ElevatorsAnswerTheSampleInOneSweep) {
+  Scale scale{.workers = 16,
+              .queries = 800'000,
+              .base_rows = 40'000'000,
+              .dims = 256,
+              .probes = true,
+              .most_chunks = 48,
+              .sweeps_sample = true};
+  scale.tuning.set_stripes(192);
+  const StopCounter counter;
+  const Figures figures = RunAtScale(scale);
+  ASSERT_EQ(figures.failure, "");
+  ASSERT_TRUE(figures.layout.has_elevator());
+  EXPECT_GT(counter.stops, 192 / 2);
+  EXPECT_LE(counter.stops, 192 * 5 / 4);
 }
 
 // Its share of the cores is 9%.

@@ -139,7 +139,7 @@ StandIn::StandIn(Dice& dice, const Scale& scale)
   job_.spec.set_approx(true);
   job_.spec.set_recall(0.95);
   job_.spec.set_lists(kProbedListsPerStripe * real_.stripes());
-  job_.spec.set_calibrate_on(JobSpec::QUARTER);
+  job_.spec.set_calibrate_on(scale.sweeps_sample ? JobSpec::ALL : JobSpec::QUARTER);
 }
 
 double StandIn::ScoringSeconds() const {
@@ -167,6 +167,10 @@ void StandIn::GiveRealCosts(Plan& plan) {
   if (scale_.probes) {
     layout.set_most_stripe_rows(plan.base().rows());
     layout.set_span_rows(2 * kBlockRows);
+  }
+  if (scale_.sweeps_sample) {
+    layout.set_coded_rows(1);
+    layout.set_span_rows(real_.span_rows());
   }
   plan.clear_steps();
   ListJoinSteps(plan);

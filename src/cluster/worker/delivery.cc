@@ -5,6 +5,7 @@
 
 #include "base/choices.h"
 #include "plan/spec.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -12,8 +13,10 @@ namespace {
 constexpr uint32_t kFirstOffers = 2;
 constexpr double kSmallShare = 1.0 / 16;
 constexpr size_t kSmallTilesPerPlace = 16;
-// Fewer queries fetch their values at less cost than an offer and a claim have.
+// On a stripe that has its codes, fewer queries fetch their values at less cost than an offer and a claim have.
 constexpr size_t kFewestRiders = 64;
+// More queries that meet every row repay a stop, and would make large parcels for all holders at once.
+constexpr size_t kMostRidersToAllRows = 256;
 constexpr double kOfferAgainSeconds = 1;
 constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
@@ -34,6 +37,15 @@ bool Delivery::WouldSketch(const Visit& visit) const {
   return visit.may_sketch && odds_.are_good() && MaySketch(context_.plan());
 }
 
+bool Delivery::Rides(const Visit& visit, size_t queries) const {
+  const Layout& layout = context_.layout();
+  const bool keeps_codes = layout.coded_rows() >= layout.stripes_per_worker() * layout.piece_rows();
+  const bool is_small = queries < kFewestRiders && ShareOfFullTile(layout, queries) <= kSmallShare;
+  if (!layout.has_elevator() || (is_small && keeps_codes)) return false;
+  return visit.party->probes.size() > 0 || queries <= kMostRidersToAllRows ||
+         StepAt(context_.plan(), task_.step).kind() == Step::ANSWER_SAMPLE;
+}
+
 size_t Delivery::OpenLast(std::vector<Visit>& visits) {
   if (open_.empty()) holders_version_ = context_.routes().holders_version();
   std::vector<Entry*> tiles;
@@ -47,10 +59,8 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits) {
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
     const size_t queries = visits.back().party->SizeAmong(span_->size());
-    const bool has_elevator = context_.layout().has_elevator();
-    const bool is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare &&
-                          !(has_elevator && queries >= kFewestRiders);
-    const bool rides = has_elevator && !is_small && visits.back().party->probes.size() > 0;
+    const bool rides = Rides(visits.back(), queries);
+    const bool is_small = !rides && ShareOfFullTile(context_.layout(), queries) <= kSmallShare;
     std::erase_if(willing, [&](const Address& holder) {
       return !is_small || std::ranges::count(holders, holder) == 0 ||
              context_.peers.HasDeclinedLately(holder) || context_.peers.IsSilent(holder);
