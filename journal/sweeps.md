@@ -79,6 +79,11 @@ with a slower search. In one process, all of the elevator's reads came from the 
 An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that. The planner now takes an elevator only if it leaves as much room as the other layout,
 so **most joins with string ids, `--distinct-on` or `--exclude` keep the old path**. A revision with smaller blocks, when one passes its bound, would cure the kind, and `-k all` in passes too.
 
+## Long ids under an elevator
+
+Since a crowded block is done in sets, joins with long ids or carried columns no longer keep a sixth of the memory spare, nor open only 12 blocks. With ids of 36 bytes, 1M x 3M x 128 on six workers of 700 MiB took 9.5 and 9.4 s, against 10.5 and 11.3.
+`--exclude` keeps both. It gained nothing there (9.5 and 9.3 s, against 10.1 and 9.1), and a block of the full job would have room for 3 MB of pairs in place of over 32.
+
 ## Rounds that meet every stripe
 
 On 356 real workers, a sample that was answered on the stripes had not ended after 305 s, with the cores idle for four fifths of the time. Each of its 44 blocks had at most 16 tiles open, or 256 small ones, and widened over 27 steps.

@@ -42,9 +42,9 @@ Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   return round;
 }
 
-// A visit that opens after an elevator has passed its stripe costs another stop. And a holder takes one stripe
-// at a time, with the latest floors. So a round of so many queries begins with all visits to as many holders as
-// the owner has room for, and widens by holders.
+// A visit that opens after an elevator has passed its stripe costs another stop. And a holder takes one
+// stripe at a time, with the latest floors. So a round of so many queries begins with all visits to as many
+// holders as the owner has room for, and widens by holders.
 Round ForElevators(Round round, const Layout& layout, size_t queries) {
   if (!layout.has_elevator() || !round.widens || round.visits.empty() || queries == 0) return round;
   const size_t of_holder = DivideUp(round.visits.size() * layout.stripes_per_worker(), layout.stripes());

@@ -19,10 +19,11 @@ constexpr double kSeldomUsedBytes = kProcessBytes / 4.0;
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
 constexpr uint32_t kMostSpansOfKeptBlock = 8;
 constexpr double kMostSpareBlocks = 16;
-// An elevator's blocks. The bounds for uneven ones are shares of the spare memory, so those are fewer.
+// An elevator's blocks. The bounds for excluded pairs are shares of the spare memory, so then there are
+// fewer.
 constexpr uint64_t kUsualOpenBlocks = 24;
 constexpr uint64_t kMostOpenBlocks = 128;
-constexpr uint64_t kMostUnevenBlocks = 12;
+constexpr uint64_t kMostExcludingBlocks = 12;
 constexpr uint64_t kMostRidingRows = 1 << 15;  // In a block.
 constexpr double kFewestWaitingProbes = 64;    // The sample may call for more than were expected.
 constexpr double kSpilledVisits = 16;
@@ -191,7 +192,7 @@ bool HasEvenBlocks(const JobShape& shape) {
 }
 
 uint64_t OpenMore(const MemoryBudget& budget, uint64_t open_queries, Layout& layout) {
-  const uint64_t most_blocks = HasEvenBlocks(budget.shape) ? kMostOpenBlocks : kMostUnevenBlocks;
+  const uint64_t most_blocks = budget.shape.excluded_pairs == 0 ? kMostOpenBlocks : kMostExcludingBlocks;
   const bool keeps_rows =
       budget.tuning.block_rows() > 0 || budget.shape.like.earlier != nullptr || !layout.groups_queries();
   const uint64_t block_rows =

@@ -373,11 +373,8 @@ struct Placer : MemoryBudget {
       training -= std::min(training / 3, working_bytes);
     const uint64_t reading = ReadingBytes(layout);
     const uint64_t further = layout.coded_rows() - std::min(layout.coded_rows(), FewestCodedRows(layout));
-    // An elevator would take all memory, but excluded pairs and long ids have their bounds from what is
-    // spare.
-    const uint64_t spare = !layout.has_elevator() || HasEvenBlocks(shape)
-                               ? 0
-                               : holding_bytes / (shape.excluded_pairs > 0 ? 3 : 6);
+    // An elevator would take all memory, but excluded pairs have their bounds from what is spare.
+    const uint64_t spare = layout.has_elevator() && shape.excluded_pairs > 0 ? holding_bytes / 3 : 0;
     const uint64_t beside = BuildingBytes(layout) + sweeps.memory + spare +
                             (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
                             (fleet.workers() > 1 ? reading : 0) -

@@ -16,8 +16,8 @@ struct Scale {
   uint64_t queries = 4'000'000;
   uint64_t base_rows = 50'000'000;
   uint32_t dims = 64;
-  bool probes = false;       // The join is APPROX, and a fifth of its queries fall in a few large clusters.
-  uint32_t most_chunks = 0;  // If set, the chunks are so few and larger, which is far quicker to simulate.
+  bool probes = false;         // The join is APPROX, and a fifth of its queries fall in a few large clusters.
+  uint32_t most_chunks = 0;    // If set, the chunks are so few and larger, which is far quicker to simulate.
   bool sweeps_sample = false;  // It is answered on the stripes, whose codes do not fit.
   Tuning tuning;
   bool sorted = false;  // The base, by cluster.

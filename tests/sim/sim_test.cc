@@ -5,9 +5,9 @@
 #include <sstream>
 #include <thread>
 
+#include "base/choices.h"
 #include "base/pool.h"
 #include "cluster/timeouts.h"
-#include "base/choices.h"
 #include "sim/endings.h"
 #include "sim/forced_work.h"
 #include "sim/scale.h"

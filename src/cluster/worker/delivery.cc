@@ -13,7 +13,8 @@ namespace {
 constexpr uint32_t kFirstOffers = 2;
 constexpr double kSmallShare = 1.0 / 16;
 constexpr size_t kSmallTilesPerPlace = 16;
-// On a stripe that has its codes, fewer queries fetch their values at less cost than an offer and a claim have.
+// On a stripe that has its codes, fewer queries fetch their values at less cost than an offer and a claim
+// have.
 constexpr size_t kFewestRiders = 64;
 // More queries that meet every row repay a stop, and would make large parcels for all holders at once.
 constexpr size_t kMostRidersToAllRows = 256;

@@ -91,7 +91,8 @@ class Delivery {
   // Also if no holder has it.
   bool IsWithSilentOnes(const OpenVisit& open) const;
   bool MayHedge(const OpenVisit& open) const;
-  // Whether the tile waits for an elevator. Any number of those may be open, so that one sweep serves them all.
+  // Whether the tile waits for an elevator. Any number of those may be open, so that one sweep serves them
+  // all.
   bool Rides(const Visit& visit, size_t queries) const;
   bool WouldSketch(const Visit& visit) const;
   double UsualSeconds() const;
