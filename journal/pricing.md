@@ -52,3 +52,30 @@ These are further off:
 - EXACT with no `--core-speed` assumes no pruning, and gives 11,500 s for those 468.
 - Eight workers on one machine take 6 s for 320k x 4M x 256, and are predicted to take 19, where it was 15. Their bytes are priced as in a tunnel.
 - Earlier programs took 796 s for the large job on 25 workers in two passes, and 33 and 25 s for the test job on 99 and 319. Today's plans are predicted at 377, 15 and 12, and have not been run.
+
+## On the new data path
+
+`explain` gave the full job on 356 workers 917 s, with 757 of scoring. It took 662, with 380. The tenth on 60 workers scored for 75 s, where 119 were predicted.
+
+| Cost | Was | Is | From |
+|---|---|---|---|
+| A sieved pair, in whole ones | 0.35 | 0.22 | 135 s of a worker's for 416 billion pairs, on Zen 5 |
+| Routing a query of the full job | 205 µs | 50 | Through zones it weighs about 8,000 centroids, and 80 for each probe. Routes of 16 to 95 µs were measured |
+| The slowest of 356 workers, under an elevator | 1.48 times the mean | 1.14 | Workers idled for 5% of the full job's scoring, and for 20% of the tenth's. The spread of 0.04 is fitted |
+
+| Seconds | Store, GB/s | Measured: before the scoring, scoring, all | Was | Is |
+|---|---|---|---|---|
+| The full job on 356 workers | 7.5 | 260, 380, 662 | 269, 757, 1,031 | 269, 388, 661 |
+| The same, if the store's speed is not given | | | 156, 757, 917 | 156, 388, 548 |
+| A tenth on 60 | 1 | 222, 75, 307 | 194, 119, 314 | 194, 75, 270 |
+| The full job on 600, **not run** | 6.9 | | 277, 439, 723 | 277, 219, 502 |
+
+**The constants come from these two runs, so neither is a test**, and errors cancel in both:
+
+- The model expects 62 probes and 1.74M pairs a query, where the full job had 39 and 1.23M. It has no price for the 47 s that the hosts stole from each core.
+- It still charges the routing and shipping of queries to the scoring. That was right for the full job, whose rule came with the last read. The tenth had 50 s to hide them in.
+- The commit is priced at 4 s, and took 22.
+- A cluster that has run the job learns a speed from its pairs, which the sieve's price then discounts again. By hand, that gives about 240 s of scoring for the 380. Without the discount it would give 620, since the learned speed has all overheads too.
+
+For ten times the job on 600 workers it now predicts 18,100 s, or 49 times the full job's 369, and 2,900 s on 5,000 workers. **That is believable, as a bound from above.** Ten times the queries each meet nine times the rows, since stated sizes get at most 65,536 lists.
+From the tenth to the full job, the pairs grew 32-fold and a query's time threefold. Real tables that repay it get up to six times those lists, which should halve the pairs, so expect 25 to 50 times. No such job has run.

@@ -31,8 +31,11 @@ constexpr double kResultRow = 60e-9;
 constexpr double kAssignPerValue = 8e-9;   // To find a row's list.
 constexpr double kTrainPerValue = 2e-6;    // Of each centroid.
 constexpr double kPairsPerCentroid = 2.5;  // What it costs a query to weigh one.
+// Through zones, it weighs only about so many, and some more for each probe.
+constexpr double kCentroidsThroughZones = 8000;
+constexpr double kCentroidsPerProbe = 80;
 // In whole pairs: one that is sieved, and the rows that pass for each neighbour.
-constexpr double kSievedPair = 0.35;
+constexpr double kSievedPair = 0.22;
 constexpr double kPairsPerSievedNeighbour = 1500;
 constexpr double kTileMessages = 2.5e-3;
 constexpr double kConnection = 3e-3;
@@ -47,6 +50,8 @@ constexpr double kStepSecondsPerWorker = 2e-4;
 constexpr double kCommitSecondsPerPart = 5e-4;
 // The standard deviation of the workers' times for their shares of a step, over the mean.
 constexpr double kWorkerSpread = 0.14;
+// The same for scoring under an elevator, where hot stripes have copies that take over each other's tiles.
+constexpr double kSweepingSpread = 0.04;
 constexpr double kPackedShare = 0.85;  // Of a float's bytes, on the wire.
 constexpr double kResultRowBytes = 15;
 constexpr double kCarriedCandidateBytes = 24;
@@ -318,7 +323,9 @@ class Model {
     const double neighbours = shape_.neighbours();
     double pairs = shape_.base_rows * shape_.share();
     if (Sieves()) pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
-    const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + shape_.lists * kPairsPerCentroid;
+    const double centroids = std::min<double>(
+        shape_.lists, shape_.seeks ? kCentroidsThroughZones + kCentroidsPerProbe * shape_.probes : INFINITY);
+    const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + centroids * kPairsPerCentroid;
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
         (layout.passes() - 1) * (shape_.query_bytes() + 2 * neighbours * kCarriedCandidateBytes);
@@ -544,17 +551,22 @@ std::optional<Prediction> Best(const JobShape& shape, const Fleet& fleet, const 
   });
 }
 
+double SlowestOf(uint32_t workers, double spread) {
+  return 1 + spread * std::sqrt(2 * std::log(std::max(workers, 1U)));
+}
+
 }  // namespace
 
-double Straggling(uint32_t workers) {
-  return 1 + kWorkerSpread * std::sqrt(2 * std::log(std::max(workers, 1U)));
+double Straggling(const Layout& layout, uint32_t workers) {
+  return SlowestOf(workers, layout.has_elevator() ? kSweepingSpread : kWorkerSpread);
 }
 
 Prediction WithWaits(Prediction prediction, const JobShape& shape, const Fleet& fleet) {
   const Layout& layout = prediction.layout;
-  const double straggling = Straggling(layout.most_workers() > 0 ? layout.most_workers() : fleet.workers());
-  prediction.loading_seconds = std::lerp(prediction.store_seconds, prediction.loading_seconds, straggling);
-  prediction.scoring_seconds *= straggling;
+  const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : fleet.workers();
+  prediction.loading_seconds =
+      std::lerp(prediction.store_seconds, prediction.loading_seconds, SlowestOf(workers, kWorkerSpread));
+  prediction.scoring_seconds *= Straggling(layout, workers);
   prediction.committing_seconds +=
       kCommitSecondsPerPart * static_cast<double>(shape.queries) / static_cast<double>(layout.block_rows());
   return prediction;

@@ -39,8 +39,8 @@ struct Prediction {
   double seconds_with_loss() const { return seconds() + scoring_seconds / 3 + layout.stripe_seconds(); }
 };
 
-// Work that is shared out ends with the slowest of the workers. That takes so many times as long as the mean.
-double Straggling(uint32_t workers);
+// The scoring ends with the slowest of the workers. That takes so many times as long as the mean.
+double Straggling(const Layout& layout, uint32_t workers);
 
 // Adds the waits that layouts have in common, which have no say in the choice among them.
 Prediction WithWaits(Prediction prediction, const JobShape& shape, const Fleet& fleet);

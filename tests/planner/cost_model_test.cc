@@ -291,7 +291,7 @@ TEST(CostModel, ASlowStoreIsNoReasonToShipTheBaseTwice) {
   }
 }
 
-// The runs of docs/performance.md, from a store of about 1 GB/s.
+// The runs of journal/pricing.md. The store's speed has no say in their scoring.
 TEST(CostModel, ExplainIsWithinAThirdOfTheScoringOnRealMachines) {
   JobSpec spec;
   spec.set_k(20);
@@ -299,11 +299,24 @@ TEST(CostModel, ExplainIsWithinAThirdOfTheScoringOnRealMachines) {
   spec.set_recall(0.95);
   for (const auto& [queries, workers, seconds] : {std::tuple(6'400'000ULL, 285, 12.0),
                                                   {6'400'000, 100, 29},
-                                                  {12'000'000, 60, 164},
-                                                  {120'000'000, 599, 620}}) {
+                                                  {12'000'000, 60, 75},
+                                                  {120'000'000, 356, 380}}) {
     const Explanation explained =
         ExplainSizes(spec, queries, queries * 25 / 2, 256, FleetOf(workers, 1, 3188), {.store_bytes = 1e9});
     EXPECT_NEAR(explained.prediction.scoring_seconds, seconds, seconds / 3);
+  }
+}
+
+TEST(CostModel, ExplainIsWithinAQuarterOfTheFullJobWithAndWithoutItsStoresSpeed) {
+  JobSpec spec;
+  spec.set_k(20);
+  spec.set_approx(true);
+  spec.set_recall(0.95);
+  Fleet fleet = FleetOf(356, 1, 3185);
+  fleet.set_scratch_bytes(uint64_t{19} << 30);
+  for (const Speeds& speeds : {Speeds(), Speeds{.store_bytes = 7.5e9}}) {
+    EXPECT_NEAR(ExplainSizes(spec, 120'000'000, 1'500'000'000, 256, fleet, speeds).prediction.seconds(), 662,
+                662.0 / 4);
   }
 }
 

@@ -41,7 +41,7 @@ Meter::Meter(const Plan& plan, const std::optional<Report>& earlier, double age_
       // This machine's clock may be behind the one that the earlier leader had.
       submitted_at_(now - std::max(age_seconds, earlier ? earlier->seconds() : 0)),
       timeline_(plan, earlier.value_or(Report()), now - submitted_at_),
-      forecast_(plan, Straggling(PlannedCrew(plan))),
+      forecast_(plan, Straggling(plan.layout(), PlannedCrew(plan))),
       looked_at_(now),
       store_answered_at_(now) {
   if (!earlier) return;
