@@ -74,3 +74,10 @@ at commit `444d2f3`.
 | Exact, in four passes | 55 | -33 to 0% |
 | Approximate | 15 | -1 to +11% |
 | Approximate, in four passes | 24 | -18 to +24% |
+
+## Where all blocks are open at once
+
+In the full job on 356 workers, the progress stood at 95.9% for 100 of the 380 s of scoring. There were 12% more pairs than predicted, since probed lists are larger than the mean, and the further rounds and the writing all came after them.
+Under an elevator, a block's pairs now count for four fifths of it, and its receipt for the rest. The share is fitted to that one run.
+
+After a takeover the progress fell from 96% to 23%, since hardly any block had a receipt, and a new leader ignored the pairs in each worker's first heartbeat. It now counts them in a plan of one pass. Those of lost workers are missing.

@@ -27,6 +27,8 @@ constexpr double kRememberedSeconds = 10;
 constexpr double kOverdueShare = 0.25;
 // A block counts as no further than this until it has a receipt.
 constexpr double kUnfinishedShare = 0.95;
+// An elevator's blocks end together, so no other block's pairs hide their further rounds and their writing.
+constexpr double kShareOfSweptPairs = 0.8;
 
 double LeftOf(double predicted, double elapsed) {
   return std::max(predicted - elapsed, kOverdueShare * elapsed);
@@ -44,6 +46,7 @@ Forecast::Forecast(const Plan& plan, double straggling)
     : plan_(plan),
       has_two_sweeps_(FindStep(plan, Step::PROBE_FURTHER).has_value()),
       straggling_(straggling),
+      share_of_pairs_(plan.layout().has_elevator() ? kShareOfSweptPairs : 1),
       query_seconds_(StoreSeconds(plan, plan.queries(), plan.query_ranges())),
       base_seconds_(StoreSeconds(plan, plan.base(), plan.chunks())),
       steps_(plan.steps_size()),
@@ -62,6 +65,7 @@ void Forecast::CountFinished(const Receipt& receipt, bool resumed) {
   state.pairs = std::max(state.pairs, state.finished_pairs);
   state.finished_in_overrun += state.overrun_seconds > 0 ? 1 : 0;
   Advance(step, ++state.finished, !resumed);
+  if (share_of_pairs_ < 1 && StepAt(plan_, step).kind() == Step::SCORE) AdvanceByPairs(step, !resumed);
   if (receipt.has_recall() && plan_.spec().match_on().empty())
     probed_share_ =
         receipt.recall().lists() > 0 ? receipt.recall().mean_probes() / receipt.recall().lists() : 1;
@@ -80,21 +84,38 @@ std::optional<double> Forecast::PairsOfTask(uint32_t step) const {
 }
 
 bool Forecast::Overruns(uint32_t step) const {
-  return steps_[step].pairs > PairsOfTask(step).value_or(INFINITY) * StepAt(plan_, step).tasks();
+  return share_of_pairs_ * steps_[step].pairs >
+         PairsOfTask(step).value_or(INFINITY) * StepAt(plan_, step).tasks();
 }
 
 void Forecast::CountPairs(uint64_t pairs) {
   const auto step =
       std::ranges::find_if(active_, [&](uint32_t each) { return KindAt(plan_, each).is_block; });
   if (step == active_.end()) return;
-  StepState& state = steps_[*step];
-  state.pairs += static_cast<double>(pairs);
-  const std::optional<double> of_task = PairsOfTask(*step);
+  steps_[*step].pairs += static_cast<double>(pairs);
+  AdvanceByPairs(*step, /*shows_pace=*/true);
+}
+
+// Workers count the pairs of all steps together, so those tell something only where there is one pass.
+void Forecast::UseRecalledPairs() {
+  const std::optional<uint32_t> scoring = FindStep(plan_, Step::SCORE);
+  if (plan_.layout().passes() > 1 || !scoring || std::ranges::count(active_, *scoring) == 0) return;
+  const std::optional<uint32_t> sample = FindStep(plan_, Step::ANSWER_SAMPLE);
+  const double pairs = recalled_pairs_ - (sample ? steps_[*sample].finished_pairs : 0);
+  if (pairs <= steps_[*scoring].pairs) return;
+  steps_[*scoring].pairs = pairs;
+  AdvanceByPairs(*scoring, /*shows_pace=*/false);
+}
+
+void Forecast::AdvanceByPairs(uint32_t step, bool shows_pace) {
+  const StepState& state = steps_[step];
+  const std::optional<double> of_task = PairsOfTask(step);
   if (!of_task || *of_task <= 0) return;
   // Pairs may be scored twice, so they count only for the blocks that can be under way.
-  const Step& blocks = StepAt(plan_, *step);
+  const Step& blocks = StepAt(plan_, step);
   const double under_way = std::min(blocks.tasks() - state.finished, workers_ * blocks.tasks_per_worker());
-  Advance(*step, std::min(state.pairs / *of_task, state.finished + kUnfinishedShare * under_way), true);
+  const double done = std::lerp(state.finished, state.pairs / *of_task, share_of_pairs_);
+  Advance(step, std::min(done, state.finished + kUnfinishedShare * under_way), shows_pace);
 }
 
 void Forecast::Advance(uint32_t step, double done, bool shows_pace) {
@@ -136,6 +157,7 @@ void Forecast::Observe(std::span<const uint32_t> steps, bool loading, uint32_t w
   if (loading && !loading_for_) loading_for_ = 0;
   active_.assign(steps.begin(), steps.end());
   workers_ = workers;
+  UseRecalledPairs();
 
   if (!std::exchange(has_advanced_, false)) return;
   double past = last_load_seconds_.value_or(0) * (loaded_pass_.value_or(0) + 1);

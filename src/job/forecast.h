@@ -22,6 +22,8 @@ class Forecast {
   void CountFinished(const Receipt& receipt, bool resumed);
   // Tiles have covered so many more pairs. That shows the pace long before a block is finished.
   void CountPairs(uint64_t pairs);
+  // A worker had covered so many before this leader heard of it. They say nothing about the pace.
+  void RecallPairs(uint64_t pairs) { recalled_pairs_ += static_cast<double>(pairs); }
   // From now on, so many workers are at these steps, and some stripe may be `loading`.
   void Observe(std::span<const uint32_t> steps, bool loading, uint32_t workers, double now);
 
@@ -51,6 +53,8 @@ class Forecast {
   };
 
   void Advance(uint32_t step, double done, bool shows_pace);
+  void AdvanceByPairs(uint32_t step, bool shows_pace);
+  void UseRecalledPairs();
   std::optional<double> PairsOfTask(uint32_t step) const;
   bool Overruns(uint32_t step) const;
   double WorkersOn(const Step& step) const;
@@ -66,6 +70,7 @@ class Forecast {
   const Plan& plan_;
   const bool has_two_sweeps_;
   const double straggling_;
+  const double share_of_pairs_;  // Of a block's time. The rest counts once it has a receipt.
   // What the store needs for each table.
   const double query_seconds_;
   const double base_seconds_;
@@ -74,6 +79,7 @@ class Forecast {
   std::map<Step::Kind, Pace> paces_;
   std::optional<double> probed_share_;  // Of the base, for each query.
 
+  double recalled_pairs_ = 0;
   std::vector<uint32_t> active_;
   uint32_t workers_;
   std::optional<double> observed_at_;

@@ -175,5 +175,46 @@ TEST_F(ForecastTest, BlocksThatOutlastThePredictedPairsEndAtTheirOwnRate) {
   EXPECT_NEAR(forecast.SecondsLeft(), 25, 2);
 }
 
+// One pass of 100 s, whose 400 blocks are all open at once. It is predicted to have 160,000 pairs.
+class SweepForecastTest : public ForecastTest {
+ protected:
+  SweepForecastTest() {
+    plan.mutable_layout()->set_passes(1);
+    plan.mutable_layout()->set_has_elevator(true);
+    plan.mutable_steps()->RemoveLast();
+    plan.mutable_steps(1)->set_tasks(400);
+    plan.mutable_steps(1)->set_tasks_per_worker(100);
+    plan.mutable_steps(1)->set_task_seconds(1);
+  }
+};
+
+TEST_F(SweepForecastTest, MorePairsThanWerePredictedAndTheBlocksEndsAfterThemAreNoStall) {
+  Forecast forecast(plan);
+  Finish(forecast, 0, true);
+  Receipt receipt;
+  receipt.mutable_task()->set_step(1);
+  receipt.mutable_counters()->set_pairs(450);
+  double earlier = 0;
+  for (int second = 0; second < 100; ++second) {
+    if (second < 90) forecast.CountPairs(2000);
+    for (int block = 0; second >= 90 && block < 40; ++block) forecast.CountFinished(receipt, false);
+    forecast.Observe(Steps{1}, false, 4, second);
+    if (second < 20 || second % 10 != 9) continue;
+    EXPECT_NEAR(forecast.SecondsLeft(), 99 - second, 5) << second;
+    EXPECT_GT(forecast.progress(), earlier + 0.05) << second;
+    earlier = forecast.progress();
+  }
+}
+
+TEST_F(SweepForecastTest, ANewLeaderCountsThePairsThatWorkersHaveCoveredButNotAsItsPace) {
+  Forecast forecast(plan);
+  Finish(forecast, 0, true);
+  for (int worker = 0; worker < 4; ++worker) forecast.RecallPairs(30'000);
+  forecast.Observe(Steps{1}, false, 4, 500);
+  forecast.Observe(Steps{1}, false, 4, 501);
+  EXPECT_NEAR(forecast.SecondsLeft(), 40, 1);
+  EXPECT_GT(forecast.progress(), 0.5);
+}
+
 }  // namespace
 }  // namespace nearjoin

@@ -69,6 +69,7 @@ void Meter::CountFinished(const FinishedTask& finished) {
 void Meter::CountHeartbeat(const Address& worker, const Heartbeat& heartbeat, double now) {
   const auto [entry, is_new] = workers_.try_emplace(heartbeat.incarnation());
   WorkerFigures& figures = entry->second;
+  if (is_new) forecast_.RecallPairs(heartbeat.counters().pairs());
   if (!is_new && heartbeat.counters().pairs() > figures.counters.pairs())
     forecast_.CountPairs(heartbeat.counters().pairs() - figures.counters.pairs());
   if (heartbeat.store().calls() > figures.store_calls) store_answered_at_ = now;
