@@ -28,6 +28,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Around the kernel: fewer copies of queries, and fewer bytes of result](around-the-kernel.md)
 - [Vetting excluded rows](exclusions.md) (`--exclude`, and the cost of each option)
 - [Conditions on pairs](conditions.md) (`--where`)
+- [Deduplication](dedup.md)
 - [One row for each group](groups.md) (`--distinct-on`)
 
 ## Approximate search

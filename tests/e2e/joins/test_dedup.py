@@ -274,3 +274,15 @@ def test_approx_finds_the_asked_share_of_the_drops_and_every_copy(nearjoin, dedu
     assert dedup.report["recall"] == report["recall"]
     digests = [nearjoin.json("digest", tmp_path / out)["digest"] for out in ("out", "again.parquet", "exact")]
     assert digests[0] == digests[1] != digests[2]
+
+
+def test_a_row_meets_a_group_of_copies_as_one(dedup):
+    rows = 20_000
+    vectors = np.random.default_rng(7).normal(size=(rows, 16))
+    probing = ["--min-score", 1, "--approx", "--lists", 50, "--nprobe", 1, "--prefer", "id DESC"]
+    dedup(make_table(vectors), *probing)
+    usual_pairs = dedup.report["pairs"]
+    vectors[::2] = vectors[0]
+    dropped = [row for row in dedup(make_table(vectors), *probing) if not row[1]]
+    assert dropped == [(row, False, row + 2, 1) for row in range(0, rows - 2, 2)]
+    assert dedup.report["pairs"] <= usual_pairs
