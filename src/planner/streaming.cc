@@ -21,7 +21,8 @@ constexpr uint64_t kMostScanningAnswers = 1 << 19;
 constexpr double kChunkBytes = 8 * kMiB;
 constexpr double kMostChunks = 1 << 18;  // Each is in the plan.
 constexpr double kCopiesOfChunk = 8;
-constexpr double kCandidateBytes = 36;  // Besides its id and columns.
+constexpr double kCopiesOfLongChunk = 3;  // Which may have the room of the tables.
+constexpr double kCandidateBytes = 36;    // Besides its id and columns.
 constexpr uint32_t kMostRepliesPerQuery = 12;
 constexpr double kCopiesWhileMerging = 4;
 // Of the spare memory, answers may have a share that leaves room for their copies. More than the most would
@@ -47,13 +48,29 @@ JobShape WithWindow(JobShape shape, uint64_t rows, const Fleet& fleet) {
   return shape;
 }
 
+// Each chunk prepares all queries anew, so many of them want a long one. The kernel then sorts a chunk of
+// over kUnsortedRows into cells, which pays only if it is far longer.
+double RowsForManyQueries(const JobShape& shape, const MemoryBudget& budget, double usual_rows) {
+  constexpr uint64_t kManyQueries = 1500;
+  constexpr double kUnsortedRows = 1 << 13;
+  constexpr double kMostPairs = 1 << 30;
+  if (shape.queries < kManyQueries) return usual_rows;
+  const double room = (budget.holding_bytes - shape.all_query_bytes()) / kCopiesOfLongChunk / budget.reads;
+  const double share = shape.base_rows / 4.0 / budget.fleet.workers() / budget.reads;
+  const double rows = std::max(usual_rows, std::min({8.0 * shape.queries, 8 * kUnsortedRows, share,
+                                                     kMostPairs / shape.queries, room / shape.row_bytes()}));
+  const bool may_shorten = !shape.filters_large_base_pages && shape.base_rows <= kMostChunks * kUnsortedRows;
+  return may_shorten && rows < 4 * kUnsortedRows ? std::min(rows, kUnsortedRows) : rows;
+}
+
 uint64_t ChunkRows(const JobShape& shape, const MemoryBudget& budget) {
   const double share = shape.all_base_bytes() / budget.fleet.workers() / budget.reads;
   const double usual = std::max(kChunkBytes, shape.all_base_bytes() / kMostChunks);
   const double wanted =
       shape.filters_large_base_pages ? kUsualReadBytes : std::clamp<double>(share, kMiB, usual);
   const double bytes = std::min(wanted, budget.working_bytes / kCopiesOfChunk / budget.reads);
-  return SizeOf("chunk", 100, static_cast<uint64_t>(std::max(1.0, bytes / shape.row_bytes())));
+  const double rows = RowsForManyQueries(shape, budget, bytes / shape.row_bytes());
+  return SizeOf("chunk", 100, static_cast<uint64_t>(std::max(1.0, rows)));
 }
 
 // Each read searches its own chunk, in half of the working memory. Later the blocks' replies have all of it.

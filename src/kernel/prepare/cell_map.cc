@@ -28,8 +28,8 @@ size_t SampleRows(uint64_t leaves, bool refine) {
 }
 
 // Appends a run of rows as the fewest cells of equal length.
-void AppendEvenly(const Cell& run, size_t stride, std::vector<Cell>& cells) {
-  const uint64_t parts = DivideUp(run.rows, SizeOf("cell", 48, MostCellRows(stride)));
+void AppendEvenly(const Cell& run, uint32_t most_rows, std::vector<Cell>& cells) {
+  const uint64_t parts = DivideUp(run.rows, SizeOf("cell", 48, most_rows));
   for (uint64_t part = 0; part < parts; ++part) {
     const uint32_t begin = run.rows * part / parts;
     const uint32_t end = run.rows * (part + 1) / parts;
@@ -51,6 +51,11 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
   });
 
   const size_t stride = StrideOf(base.dims(), preparation.sieve);
+  uint32_t most_rows = MostCellRows(stride);
+  // With few queries, packing is most of the work. It goes through a cell's points thrice, best in the cache.
+  if (!listed && !preparation.cluster)
+    most_rows =
+        std::min<size_t>(most_rows, std::max<size_t>(kShortestLeafCell, kMiB / sizeof(float) / stride));
   const Array<uint32_t> leaf_of_row =
       preparation.cluster ? TrainAndAssign(input, base, preparation.refine, pool) : Array<uint32_t>();
   const Array<uint8_t> class_of_row =
@@ -64,7 +69,7 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
     const uint32_t list = long_lists[i];
     if (preparation.sieve && RowsOf(list).size() > LongList())
       SortByPromise(input.metric, input.centroids.Slice(list, 1), base, RowsOf(list));
-    cuts[i] = Cut(list, leaf_of_row, class_of_row, stride, pool);
+    cuts[i] = Cut(list, leaf_of_row, class_of_row, most_rows, pool);
   });
 
   first_cell_.resize(lists() + 1);
@@ -75,7 +80,7 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
       cells_.insert(cells_.end(), cuts[next_long].begin(), cuts[next_long].end());
       ++next_long;
     } else if (rows >= kFewestCellRows || preparation.sieve) {
-      AppendEvenly({list, by_list_.offsets[list], rows}, stride, cells_);
+      AppendEvenly({list, by_list_.offsets[list], rows}, most_rows, cells_);
     }
     first_cell_[list + 1] = cells_.size();
   }
@@ -131,13 +136,13 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
 // Orders the list by leaf, or else by length, with the outliers last and in cells of their own. Neighbouring
 // leaves have adjacent numbers, so short ones join the next.
 std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row,
-                               const Array<uint8_t>& class_of_row, size_t stride, Pool& pool) {
+                               const Array<uint8_t>& class_of_row, uint32_t most_rows, Pool& pool) {
   const std::span<uint32_t> rows = RowsOf(list);
   const bool by_leaf = tree_ && rows.size() > LongList();
   std::vector<Cell> cells;
   Cell run{list, by_list_.offsets[list]};
   if (!by_leaf && class_of_row.size() == 0) {
-    AppendEvenly({list, run.first, static_cast<uint32_t>(rows.size())}, stride, cells);
+    AppendEvenly({list, run.first, static_cast<uint32_t>(rows.size())}, most_rows, cells);
     return cells;
   }
 
@@ -159,7 +164,7 @@ std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row
       if (!by_leaf || (rest > 0 && std::min(run.rows, rest) < SizeOf("leaf cell", 16, kShortestLeafCell)))
         continue;
     }
-    AppendEvenly(run, stride, cells);
+    AppendEvenly(run, most_rows, cells);
     run = {list, run.first + run.rows, 0, by_leaf ? key + 1 : 0};
   }
   return cells;

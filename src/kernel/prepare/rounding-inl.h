@@ -214,12 +214,18 @@ HWY_INLINE void SplitLengths(const float* point, size_t stride, std::span<const 
   float squares[kMostPrefixes + 1];
   size_t dim = 0;
   for (size_t part = 0; part <= prefixes.size(); ++part) {
+    const size_t end = part < prefixes.size() ? prefixes[part].dims : stride;
+    const size_t whole = (end - dim) / (4 * kLanes) * (4 * kLanes);
+    const float most = whole == 0 ? 0 : SumOver(whole, [&](size_t i, auto sums) HWY_ATTR {
+      const auto values = hn::LoadU(Floats(), point + dim + i);
+      return hn::MulAdd(values, values, sums);
+    });
     auto sums = hn::Zero(d);
-    for (; dim < (part < prefixes.size() ? prefixes[part].dims : stride); dim += 4) {
+    for (dim += whole; dim < end; dim += 4) {
       const auto values = hn::Load(d, point + dim);
       sums = hn::MulAdd(values, values, sums);
     }
-    squares[part] = hn::ReduceSum(d, sums);
+    squares[part] = most + hn::ReduceSum(d, sums);
   }
   float head = 0;
   float tail = 0;

@@ -255,7 +255,8 @@ class PanelScanner {
         if (berth < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, berth, width, codes);
       }
       for (size_t q = 0; any && q < count; ++q) {
-        if (found_[q].size < kFoundToOffer) continue;
+        if (found_[q].size < found_for_floor_) continue;
+        if (found_[q].size < kFoundToOffer && top_k_[tile_visits_[q]->query].Floor() > kNoFloor) continue;
         Offer(q);
         SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
       }
@@ -359,6 +360,8 @@ class PanelScanner {
   const QueryPoints& queries_;
   TopKState& top_k_;
   Collector& collector_;
+  // Under a small k, a few candidates give a first floor that spares most of the rest.
+  const size_t found_for_floor_ = std::min<size_t>(kFoundToOffer, 32 + 16 * top_k_.k());
 
   // By query of the current tile.
   HWY_ALIGN int32_t thresholds_[kMostQueries][kMostRunPanels];

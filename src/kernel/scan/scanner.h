@@ -20,7 +20,7 @@ inline size_t RunPanels(size_t code_stride) {
   return std::clamp<size_t>(kMiB / 4 / (kPanelRows * code_stride), 1, kMostRunPanels);
 }
 
-// A query's candidates go to the collector once there are this many.
+// A query's candidates go to the collector once there are this many, or sooner if it has no floor.
 inline constexpr size_t kFoundToOffer = 512;
 
 inline size_t FoundCapacity(size_t most_waiting) {

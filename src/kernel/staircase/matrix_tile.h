@@ -83,6 +83,7 @@ class MatrixTile {
             Load<6 + kI % 2>(panel + StartOf(first) * width + (quarter + kI) * kDepth, width * kGroupBytes);
           Add<kI, 4 + kI / 2, 6 + kI % 2>();
         });
+        FetchRows(panel, width, quarter, first + 2 * kDepth);
       }
       ForEachQuarter([&]<int kI> { Store<kI>(sums[kI / 2], quarter + kI % 2); });
     }
@@ -101,6 +102,17 @@ class MatrixTile {
   }
   // The last stretch reaches back into the one before, and is zero there.
   size_t StartOf(size_t first) const { return std::min(first, bytes_ - kDepth); }
+
+  // A load that misses the first-level cache holds up each product that waits for its register. Past its end,
+  // a panel's first half goes on in the second, and that in the next panel.
+  [[gnu::always_inline]] void FetchRows(const uint8_t* panel, size_t width, size_t quarter,
+                                        size_t first) const {
+    size_t offset = first * width + quarter * kDepth;
+    if (first >= bytes_)
+      offset = (first - RoundUp(bytes_, kDepth)) * width + (quarter == 0 ? 2 * kDepth : bytes_ * width);
+    for (size_t line = 0; line < 2 * kCodes; ++line)
+      __builtin_prefetch(panel + offset + line / 2 * kPanelRows * kGroupBytes + line % 2 * kDepth);
+  }
 
   [[gnu::always_inline]] void Copy(size_t set, const auto& code_of, size_t first) {
     const size_t start = StartOf(first);
