@@ -19,7 +19,8 @@ KeyedRows::KeyedRows(Batch rows, std::vector<uint32_t> order)
     : rows_(std::move(rows)), order_(std::make_shared<const std::vector<uint32_t>>(std::move(order))) {}
 
 KeyedRows KeyedRows::OnScratch(Scratch& scratch, Caching caching) const {
-  return KeyedRows(std::make_shared<const ScratchRows>(scratch, AsSlices(rows_), *order_, caching));
+  return KeyedRows(std::make_shared<const ScratchRows>(scratch, AsSlices(rows_), *order_, caching,
+                                                       std::span<char>(), ScratchRows::ShortestFor(*rows_)));
 }
 
 std::vector<uint64_t> KeyedRows::KeysIn(const Selection& selection) const {

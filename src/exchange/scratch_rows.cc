@@ -1,11 +1,13 @@
 #include "exchange/scratch_rows.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/count_up.h"
+#include "base/short_floats.h"
 #include "exchange/keys.h"
 #include "exchange/plain_rows.h"
 #include "table/file/file_bytes.h"
@@ -19,6 +21,38 @@ constexpr uint64_t kPageBytes = 16 << 10;
 constexpr uint64_t kPageBytesPerHeaderByte = 16;
 constexpr uint64_t kBytesAtOnce = 256 << 10;
 constexpr uint64_t kPrefetchedKeyBytes = 4 * kMiB;
+
+constexpr size_t kValuesAtOnce = 2048;
+
+template <typename Short>
+bool HoldsAll(std::span<const float> values) {
+  uint32_t changed = 0;
+  for (size_t first = 0; first < values.size() && changed == 0; first += kValuesAtOnce) {
+    for (const float value : values.subspan(first, std::min(kValuesAtOnce, values.size() - first)))
+      changed |= std::bit_cast<uint32_t>(value) ^ std::bit_cast<uint32_t>(float{Short::Of(value)});
+  }
+  return changed == 0;
+}
+
+template <typename Short>
+void Shorten(const char* floats, std::span<uint16_t> out) {
+  for (size_t i = 0; i < out.size(); ++i)
+    out[i] = Short::Of(table::LoadUnaligned<float>(floats + i * sizeof(float))).bits;
+}
+
+// The short values fill the second half of the room.
+template <typename Short>
+void WidenInPlace(char* room, size_t count) {
+  Short shorts[kValuesAtOnce];
+  for (size_t first = 0; first < count; first += kValuesAtOnce) {
+    const size_t some = std::min(kValuesAtOnce, count - first);
+    std::memcpy(shorts, room + (count + first) * sizeof(Short), some * sizeof(Short));
+    for (size_t i = 0; i < some; ++i) {
+      const float value = shorts[i];
+      std::memcpy(room + (first + i) * sizeof value, &value, sizeof value);
+    }
+  }
+}
 
 // Calls back with each stretch of consecutive rows: where in `rows` it begins, and how many it has.
 void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
@@ -43,9 +77,20 @@ uint64_t VectorBytesOf(const arrow::RecordBatch& rows) {
   return type == nullptr ? 0 : type->list_size() * type->value_type()->byte_width();
 }
 
+ScratchRows::Values ScratchRows::ShortestFor(const arrow::RecordBatch& rows) {
+  if (VectorBytesOf(rows) == 0 ||
+      rows.schema()->field(0)->type()->field(0)->type()->id() != arrow::Type::FLOAT)
+    return kAsGiven;
+  const auto plain = PlainRows::Of(*rows.column_data().front());
+  if (!plain) return kAsGiven;
+  const std::span values(reinterpret_cast<const float*>(plain->values),
+                         rows.num_rows() * plain->row_bytes / sizeof(float));
+  return HoldsAll<BrainFloat<>>(values) ? kBfloat16 : HoldsAll<Half>(values) ? kFloat16 : kAsGiven;
+}
+
 ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
-                         Caching caching, std::span<char> copy)
-    : file_(scratch, caching), vector_bytes_(VectorBytesOf(*slices.front().batch)) {
+                         Caching caching, std::span<char> copy, Values values)
+    : file_(scratch, caching), vector_bytes_(VectorBytesOf(*slices.front().batch)), values_(values) {
   const auto& [batch, first, count] = slices.front();
   if (batch->column_data(0)->type->id() == arrow::Type::FIXED_SIZE_LIST)
     vector_field_ = batch->schema()->field(0);
@@ -75,10 +120,12 @@ void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const
     for (int64_t row = first; row < first + count; ++row)
       starts.push_back(plain->values + row * vector_bytes_);
   }
+  std::vector<uint16_t> shorts(values_ == kAsGiven ? 0 : vector_bytes_ / sizeof(float));
   VisitRows(
       order, vector_bytes_, [&](uint32_t row) { return starts[row]; },
       [&](const char* row) {
-        file_.Append({row, vector_bytes_});
+        (values_ == kFloat16 ? Shorten<Half> : Shorten<BrainFloat<>>)(row, shorts);
+        file_.Append({shorts.empty() ? row : reinterpret_cast<const char*>(shorts.data()), written_bytes()});
         copy = copy.subspan(std::string_view(row, vector_bytes_).copy(copy.data(), copy.size()));
       });
 }
@@ -159,7 +206,15 @@ ScratchFile::StartedRead ScratchRows::StartOnCells(uint64_t offset, uint64_t wid
 }
 
 ScratchFile::StartedRead ScratchRows::StartOnVectors(std::span<const uint32_t> rows, char* out) const {
+  Require(values_ == kAsGiven, "values that need no widening");
   return StartOnCells(0, vector_bytes_, rows, out);
+}
+
+void ScratchRows::ReadVectors(std::span<const uint32_t> rows, char* out) const {
+  StartOnCells(0, written_bytes(), rows, out + rows.size() * (vector_bytes_ - written_bytes())).Finish();
+  if (values_ == kAsGiven) return;
+  (values_ == kFloat16 ? WidenInPlace<Half>
+                       : WidenInPlace<BrainFloat<>>)(out, rows.size() * vector_bytes_ / sizeof(float));
 }
 
 Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
@@ -192,7 +247,7 @@ void ScratchRows::PrefetchKeys() const {
 }
 
 void ScratchRows::Found::Prefetch() const {
-  const uint64_t width = source->vector_bytes_;
+  const uint64_t width = source->written_bytes();
   ForEachStretch(
       rows, [&](size_t first, size_t count) { source->file_.Prefetch(rows[first] * width, count * width); });
 }

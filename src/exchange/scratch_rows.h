@@ -20,19 +20,26 @@ uint64_t VectorBytesOf(const arrow::RecordBatch& rows);
 
 class ScratchRows {
  public:
+  // How the vectors' values lie on the disk. Short ones are widened by ReadVectors, and nothing else reads
+  // them.
+  enum Values { kAsGiven, kFloat16, kBfloat16 };
+  // The shortest that changes no bit.
+  static Values ShortestFor(const arrow::RecordBatch& rows);
+
   // Writes those rows of the slices that `order` names, which are then numbered in that order. Their vectors
   // go to `copy` too, as far as they fit.
   ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
-              Caching caching = Caching::kCached, std::span<char> copy = {});
+              Caching caching = Caching::kCached, std::span<char> copy = {}, Values values = kAsGiven);
 
   uint32_t size() const { return first_rows_.back(); }
-  uint64_t bytes() const { return file_.size(); }
+  // About what they take once read.
+  uint64_t bytes() const { return file_.size() + size() * (vector_bytes_ - written_bytes()); }
   uint64_t vector_bytes() const { return vector_bytes_; }
 
   // These take their rows in rising order.
   Batch Read(std::span<const uint32_t> rows) const;
   Batch ReadWithoutVectors(std::span<const uint32_t> rows) const;
-  void ReadVectors(std::span<const uint32_t> rows, char* out) const { StartOnVectors(rows, out).Finish(); }
+  void ReadVectors(std::span<const uint32_t> rows, char* out) const;
   ScratchFile::StartedRead StartOnVectors(std::span<const uint32_t> rows, char* out) const;
   // Joins what those have read.
   Batch WithVectors(const Batch& others, std::shared_ptr<arrow::Buffer> vectors) const;
@@ -60,6 +67,7 @@ class ScratchRows {
  private:
   using Pages = std::map<uint32_t, Batch>;
 
+  uint64_t written_bytes() const { return values_ == kAsGiven ? vector_bytes_ : vector_bytes_ / 2; }
   void WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, std::span<char> copy);
   void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
@@ -75,7 +83,8 @@ class ScratchRows {
   ScratchFile file_;
   std::shared_ptr<arrow::Field> vector_field_;  // Null if there are no vectors.
   uint64_t vector_bytes_;                       // Of one row.
-  Batch no_rows_;                               // Of the other columns.
+  Values values_;
+  Batch no_rows_;  // Of the other columns.
   // Where each column begins in a record, and then the end. Empty if there are no records.
   std::vector<size_t> places_;
   // By page, and then the end. Records have pages only for finding keys, and only the first offset.

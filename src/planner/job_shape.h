@@ -24,6 +24,8 @@ struct JobShape {
   uint32_t dims = 0;
   uint32_t k = 0;
   uint32_t value_bytes = sizeof(float);
+  bool has_short_queries = false;  // See Snapshot::is_short.
+  bool has_short_base = false;
   uint32_t coded_bytes = 0;  // Of a base row, in place of its vector, if stripes hold codes.
   uint32_t coded_lists = 0;
   double query_attribute_bytes = 8;  // For each row: the id and other columns.

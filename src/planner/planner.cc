@@ -174,6 +174,8 @@ JobShape ShapeOf(const Plan& plan) {
       .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
       .k = NeighboursSought(plan.spec()),
       .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
+      .has_short_queries = plan.queries().is_short() && !plan.queries().is_double(),
+      .has_short_base = plan.base().is_short() && !plan.base().is_double() && IndexOf(plan) == nullptr,
       .query_attribute_bytes = attribute_bytes(plan.queries()),
       .base_attribute_bytes = attribute_bytes(plan.base()),
       .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),

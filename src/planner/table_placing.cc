@@ -330,33 +330,39 @@ struct Placer : MemoryBudget {
   // What one of so many workers keeps of the rows that it read.
   Room RoomOfProducts(const Layout& layout, uint32_t workers) const {
     Room room;
-    const auto add = [&](bool on_scratch, uint64_t rows, uint64_t task_rows, double row_bytes) {
-      const double bytes = static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows)) *
-                           (row_bytes + kOrderBytes);
+    // On scratch, short values take two bytes each.
+    const double saved_bytes = shape.dims * (shape.value_bytes - 2);
+    const double of_query = shape.has_short_queries ? saved_bytes : 0;
+    const auto add = [&](bool on_scratch, uint64_t rows, uint64_t task_rows, double row_bytes,
+                         double saved = 0) {
+      const auto kept = static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows));
+      const double bytes = kept * (row_bytes + kOrderBytes);
       room.memory += on_scratch ? bytes / kScratchBytesPerByte : bytes;
-      room.scratch += on_scratch ? bytes * kScratchOverhead : 0;
+      room.scratch += on_scratch ? (bytes - kept * saved) * kScratchOverhead : 0;
     };
     // As they were read, and as they were routed.
     add(layout.exclusions_on_scratch(), shape.excluded_pairs, layout.exclusion_range_rows(),
         shape.pair_id_bytes + kPairBytes + shape.excluded_id_bytes());
     if (layout.exchanges_base() && (!shape.reads_runs || layout.passes() > 1))
       add(layout.base_on_scratch(), shape.base_rows, layout.chunk_rows(),
-          shape.listings() * shape.row_bytes());
+          shape.listings() * shape.row_bytes(), shape.has_short_base ? shape.listings() * saved_bytes : 0);
     const bool keeps_queries = !shape.streams_queries || shape.has_query_ids || shape.excluded_pairs > 0;
     add(layout.queries_on_scratch(), keeps_queries ? shape.queries : 0, layout.range_rows(),
-        KeptQueryBytes(workers) + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
+        KeptQueryBytes(workers) + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0),
+        shape.streams_queries ? 0 : of_query * KeptQueryBytes(workers) / shape.query_bytes());
     // Each range keeps a second copy of its sampled queries.
     if (const uint64_t copied =
             std::max(layout.queries_on_scratch() ? shape.sampled_queries : 0, shape.enlarged_sample)) {
       const double share = static_cast<double>(copied) / std::max<double>(shape.queries, 1);
-      add(layout.queries_on_scratch(), copied, 1 + layout.range_rows() * share, shape.query_bytes());
+      add(layout.queries_on_scratch(), copied, 1 + layout.range_rows() * share, shape.query_bytes(),
+          of_query);
     }
     // One task holds the whole sample. No block needs the working memory meanwhile.
     const uint64_t sample = (kCopiesOfSample + (layout.queries_on_scratch() ? 0 : 1)) *
                             shape.sampled_queries * shape.dims * shape.value_bytes;
     room.memory += sample - std::min(sample, working_bytes);
     if (layout.query_bundles() > 0)
-      add(true, shape.queries, kRangesPerBundle * layout.range_rows(), shape.query_bytes());
+      add(true, shape.queries, kRangesPerBundle * layout.range_rows(), shape.query_bytes(), of_query);
     return room;
   }
 

@@ -1,15 +1,19 @@
 #include "exchange/product.h"
 
 #include <arrow/builder.h>
+#include <arrow/util/float16.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <cstring>
 #include <numeric>
 #include <random>
 
 #include "base/arrow_status.h"
 #include "base/count_up.h"
+#include "exchange/plain_rows.h"
 #include "support/memory_disk.h"
 
 namespace nearjoin {
@@ -145,6 +149,40 @@ TEST(ScratchRows, GiveBackAnyRowsWithAllTheirColumns) {
       EXPECT_TRUE(UnsealBatch(SealForWire(std::array{written.Find(selection).ToPicks()}, 1), 1)
                       ->Equals(*KeyedRows(rows).Select(selection)));
     }
+  }
+}
+
+TEST(Product, ShortValuesTakeHalfTheScratchAndKeepEveryBit) {
+  constexpr int kDims = 331;
+  const auto finite = [](const auto& value_of) {
+    std::vector<float> values;
+    for (uint32_t bits = 0; bits < 1 << 16; ++bits) {
+      if (const float value = value_of(bits); std::isfinite(value)) values.push_back(value);
+    }
+    values.resize(RoundUp(values.size(), kDims));
+    return values;
+  };
+  const auto halves = finite([](uint32_t bits) { return arrow::util::Float16::FromBits(bits).ToFloat(); });
+  const auto brains = finite([](uint32_t bits) { return std::bit_cast<float>(bits << 16); });
+  const auto but_for = [](std::vector<float> values, float last) {
+    values.back() = last;
+    return values;
+  };
+  for (const auto& [values, value_bytes] : {std::pair(halves, 2),
+                                            {brains, 2},
+                                            {but_for(halves, 65536), 4},
+                                            {but_for(halves, 0x1p-25F), 4},
+                                            {but_for(brains, 257), 4}}) {
+    const size_t count = values.size() / kDims;
+    std::vector<uint64_t> keys(count);
+    std::iota(keys.begin(), keys.end(), 0);
+    const KeyedRows rows(
+        WithKeys(ToBatch({Unwrap(arrow::FixedSizeListArray::FromArrays(ToArray(values), kDims))}), keys));
+    Scratch scratch(std::make_unique<MemoryDisk>(), values.size() * value_bytes * 5 / 4);
+    const Batch read = rows.OnScratch(scratch).Select(SelectRange(Selection::ROWS, 3, count));
+    ASSERT_EQ(read->num_rows(), count - 3);
+    const auto plain = PlainRows::Of(*read->column_data(0)).value();
+    EXPECT_EQ(std::memcmp(plain.values, &values[3 * kDims], (count - 3) * plain.row_bytes), 0);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/arithmetic.h"
+#include "base/short_floats.h"
 #include "table/file/vector_type.h"
 
 namespace nearjoin::table {
@@ -18,26 +19,6 @@ using arrow::Type;
 constexpr double kSmallestScale = 1e-150;
 constexpr double kLargestScale = 1e150;
 constexpr uint64_t kBlockValues = 2048;  // Screened while they are still in the first-level cache.
-
-struct Half {
-  uint16_t bits;
-
-  // Without branches, so that loops over it vectorise. The product is exact, for denormals too.
-  operator float() const {
-    const uint32_t magnitude = uint32_t{bits & 0x7FFFU} << 13;
-    const auto finite = std::bit_cast<uint32_t>(std::bit_cast<float>(magnitude) * 0x1p112F);
-    const uint32_t special = magnitude >= (0x7C00U << 13) ? 0x7F800000U : 0;
-    return std::bit_cast<float>(finite | special | (uint32_t{bits & 0x8000U} << 16));
-  }
-};
-
-// The low 16 bits are the high ones of a float.
-template <typename Integer>
-struct BrainFloat {
-  Integer bits;
-
-  operator float() const { return std::bit_cast<float>(static_cast<uint32_t>(bits) << 16); }
-};
 
 // The highest bit comes first, as numpy.packbits has it.
 constexpr auto kBitsOfByte = [] {

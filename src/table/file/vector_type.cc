@@ -35,6 +35,11 @@ Type::type PackedElement(TableSpec::VectorType type) {
   }
 }
 
+bool AreShort(Type::type element, TableSpec::VectorType type) {
+  if (type == TableSpec::BFLOAT16) return element == Type::UINT16 || element == Type::INT16;
+  return element == Type::HALF_FLOAT || element == Type::INT8 || element == Type::UINT8;
+}
+
 bool ReadAlike(TableSpec::VectorType a, TableSpec::VectorType b) {
   const auto keeps_numbers = [](auto type) {
     return type == TableSpec::AS_DECLARED || type == TableSpec::INT16;

@@ -19,6 +19,10 @@ bool IsBinary(const arrow::Field& column);
 // What a binary value is a list of.
 arrow::Type::type PackedElement(TableSpec::VectorType type);
 
+// Whether bfloat16 holds all values of such elements, if that is the type, and otherwise whether float16
+// does.
+bool AreShort(arrow::Type::type element, TableSpec::VectorType type);
+
 // Whether a column that both types can read gives the same values with either.
 bool ReadAlike(TableSpec::VectorType a, TableSpec::VectorType b);
 

@@ -403,6 +403,9 @@ class SnapshotOpener {
       RequireVectors(*reader.field(request.vector_column), spec_.vector_type(), file.url());
       const arrow::Type::type element = VectorElement(*reader.field(request.vector_column));
       facts.set_is_double(NeedsDouble(element));
+      const bool is_packed = IsBinary(*reader.field(request.vector_column));
+      facts.set_is_short(
+          AreShort(is_packed ? PackedElement(spec_.vector_type()) : element, spec_.vector_type()));
       if (spec_.vector_type() == TableSpec::BITS) facts.set_bits_are_signed(element == arrow::Type::INT8);
       facts.set_reads_16_bit_integers(AreUntyped16Bits(element, spec_.vector_type()));
     }
@@ -553,6 +556,11 @@ class SnapshotOpener {
   void SettleVectors(Counting counting) {
     LengthCounts hints;
     LengthCounts lengths;
+    const auto is_long = [](const FileFacts& facts) {
+      return facts.is_wanted() && facts.file().rows() > 0 && !facts.is_short();
+    };
+    snapshot_.set_is_short(std::ranges::any_of(facts_, &FileFacts::is_short) &&
+                           std::ranges::none_of(facts_, is_long));
     for (const FileFacts& facts : facts_) {
       snapshot_.set_is_double(snapshot_.is_double() || facts.is_double());
       for (const auto& [length, rows] : facts.lengths()) hints[length] += rows;

@@ -132,6 +132,24 @@ def test_the_scratch_that_a_refusal_asks_for_is_enough_for_the_sample_of_approx(
     assert nearjoin.json(*join, "--scratch-size", f"{needed}M")["result_rows"] == 3000 * 5
 
 
+@pytest.mark.parametrize("kind", [np.float16, np.int8])
+def test_short_values_need_less_scratch_and_that_is_enough(nearjoin, tmp_path, kind):
+    vectors = (20 * np.random.default_rng(1).standard_normal((60_000, 512), np.float32)).astype(kind)
+    options = ["-k", 1, "--threads", 2, "--memory", "200M", "--passes", 4]
+
+    def least_scratch(rows):
+        tables = make_table(rows[::20]), make_table(rows)
+        join = [*write_inputs(tmp_path, *tables, row_group_size=2000), *options]
+        refusal = nearjoin.run(*join, "--scratch-size", "1M", code=USAGE).stderr
+        return join, int(re.search(r"needs (\d+) MiB of scratch", refusal)[1])
+
+    _, of_floats = least_scratch(vectors.astype(np.float32))
+    join, needed = least_scratch(vectors)
+    assert needed < 0.55 * of_floats
+    nearjoin.run(*join, "--scratch-size", f"{needed}M")
+    assert [row[2] for row in read_rows(tmp_path / "out")] == list(range(0, len(vectors), 20))
+
+
 def test_more_pieces_on_scratch_than_the_process_may_open(nearjoin, tmp_path, join):
     pieces = ["--force-scratch", "--stripes", 200]
     nearjoin.run(*join, *pieces, launcher=["prlimit", "--nofile=64"])
