@@ -12,10 +12,12 @@
 
 #include "base/arrow_status.h"
 #include "base/checksum.h"
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "base/error.h"
 #include "base/ragged.h"
 #include "partition/ids.h"
+#include "table/file/file_bytes.h"
 #include "table/rows.h"
 
 namespace nearjoin {
@@ -87,6 +89,7 @@ class RowRanking {
 };
 
 constexpr int kFirstFurtherColumn = 3;
+constexpr size_t kLongestTieBreaker = 256;  // No plan has room for it.
 
 // So that their seal covers the true merits too.
 uint64_t IdentityOfRows(const SealedCandidates& sealed, uint64_t identity) {
@@ -191,10 +194,31 @@ Floors FloorsOf(const Candidates& candidates, uint32_t k, std::span<const double
   for (int query = 0; query < queries; ++query) {
     const uint32_t kth = candidates.offsets[query] + k - 1;
     if (kth >= candidates.offsets[query + 1]) continue;
-    floors.set_merits(query, merits[kth - spare]);
-    floors.set_id_keys(query, ids.Key(kth - spare));
+    const uint32_t row = kth - spare;
+    floors.set_merits(query, merits[row]);
+    floors.set_id_keys(query, ids.Key(row));
+    // Only a tie within the list suggests enough others to repay sending the id.
+    if (row == candidates.offsets[query] || merits[row - 1] != merits[row] ||
+        ids.Key(row - 1) != ids.Key(row) || ids.Bytes(row).size() > kLongestTieBreaker)
+      continue;
+    NoteShortcut("tie breakers");
+    while (floors.tie_breakers_size() < queries) floors.add_tie_breakers();
+    const uint64_t& position = ValuesOf<uint64_t>(*candidates.rows, Rows::kPosition)[row];
+    floors.mutable_tie_breakers(query)
+        ->assign(reinterpret_cast<const char*>(&position), sizeof position)
+        .append(ids.Bytes(row));
   }
   return floors;
+}
+
+bool LosesTie(const Floors& floors, int query, const Ids& ids, size_t row, uint64_t position) {
+  if (ids.Key(row) > floors.id_keys(query)) return true;
+  if (ids.Key(row) < floors.id_keys(query) || floors.tie_breakers().empty()) return false;
+  const std::string_view breaker = floors.tie_breakers(query);
+  if (breaker.empty()) return false;
+  const auto by_id = ids.Bytes(row) <=> breaker.substr(sizeof position);
+  return by_id == 0 ? position > table::LoadUnaligned<uint64_t>(breaker.data())
+                    : by_id > 0 && ids.are_strings();
 }
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity) {

@@ -9,6 +9,8 @@
 
 namespace nearjoin {
 
+class Ids;
+
 struct Candidates {
   // The first column of `rows`. The position and the id follow, at the same indices as in Rows.
   static constexpr int kMerit = 0;
@@ -60,6 +62,8 @@ Candidates Uncapped(const Candidates& candidates);
 // k only have to exist, so once they do, the floor is the candidate before them.
 Floors FloorsOf(const Candidates& candidates, uint32_t k, std::span<const double> thresholds,
                 uint32_t spare = 0);
+// For a row whose merit equals the query's floor: whether it surely comes after the floor's own row.
+bool LosesTie(const Floors& floors, int query, const Ids& ids, size_t row, uint64_t position);
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity);
 Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity);

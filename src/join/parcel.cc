@@ -66,6 +66,7 @@ TileInput JoinTiles(std::vector<TileInput> tiles) {
     for (size_t query = 0; query < tile.probes.size(); ++query) joined.probes.Append(tile.probes[query]);
     joined.floors.MergeFrom(tile.floors);
   }
+  joined.floors.clear_tie_breakers();  // Only some of the tiles may have any.
   joined.queries = {Concatenate(rows)};
   return joined;
 }
@@ -96,6 +97,7 @@ PackedTiles Packer::Pack(const Span& span, SharedParties parties, bool may_sketc
   if (sketches) {
     packed.MergeFrom(Sketched(span.queries()));
     packed.mutable_floors()->clear_id_keys();
+    packed.mutable_floors()->clear_tie_breakers();
   } else {
     packed.set_queries(members.size() == span.size()
                            ? Whole(span.queries())

@@ -14,13 +14,14 @@ Candidates ThoseAbove(const Candidates& all, const Floors& floors) {
   if (all.size() == 0 || floors.merits().empty()) return all;
   Require(std::cmp_equal(floors.merits_size(), all.queries()), "a floor for each query");
   const auto merits = ValuesOf<double>(*all.rows, Candidates::kMerit);
+  const auto positions = ValuesOf<uint64_t>(*all.rows, Rows::kPosition);
   const Ids ids(*all.rows->column(Rows::kId));
   Candidates above = Candidates::None(all.queries());
   std::vector<uint32_t> rows;
   for (int query = 0; query < floors.merits_size(); ++query) {
     const double floor = floors.merits(query);
     for (uint32_t row = all.offsets[query]; row < all.offsets[query + 1] && merits[row] >= floor; ++row) {
-      if (merits[row] > floor || ids.Key(row) <= floors.id_keys(query)) rows.push_back(row);
+      if (merits[row] > floor || !LosesTie(floors, query, ids, row, positions[row])) rows.push_back(row);
     }
     above.offsets[query + 1] = rows.size();
   }

@@ -184,6 +184,7 @@ Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors) {
     some.add_merits(floors.merits(static_cast<int>(query)));
     if (!floors.own_lists().empty()) some.add_own_lists(floors.own_lists(static_cast<int>(query)));
     if (!floors.id_keys().empty()) some.add_id_keys(floors.id_keys(static_cast<int>(query)));
+    if (!floors.tie_breakers().empty()) some.add_tie_breakers(floors.tie_breakers(static_cast<int>(query)));
   }
   return some;
 }

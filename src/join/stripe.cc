@@ -64,14 +64,15 @@ std::shared_ptr<arrow::Array> ArrayOf(const std::vector<Item>& items, const auto
 
 // The kernel compares floors by merit alone, so it keeps rows that tie with the floor but have a higher id.
 // If they were not dropped here, every stripe would return k copies of a common row.
-void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
+void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids, std::span<const uint64_t> positions) {
   uint32_t kept = 0;
   uint32_t hit = 0;
   for (int query = 0; query < floors.merits_size(); ++query) {
     for (; hit < hits.offsets[query + 1]; ++hit) {
-      if (hits.merits[hit] == floors.merits(query) && ids.Key(hits.rows[hit]) > floors.id_keys(query))
+      const uint32_t row = hits.rows[hit];
+      if (hits.merits[hit] == floors.merits(query) && LosesTie(floors, query, ids, row, positions[row]))
         continue;
-      hits.rows[kept] = hits.rows[hit];
+      hits.rows[kept] = row;
       if (!hits.uncapped.empty()) hits.uncapped[kept] = hits.uncapped[hit];
       hits.merits[kept++] = hits.merits[hit];
     }
@@ -269,7 +270,7 @@ Scored Stripe::ScoreBest(const Plan& plan, Step::Kind kind, const TileInput& til
   if (kind == Step::ANSWER_SAMPLE) KeepToQuarter(plan, queries, positions(), search);
   if (!tile.errors.empty()) return Doubt(plan, tile, search, pool);
   Hits hits = coded_shard_ ? coded_shard_->Find(search, fetch, pool) : Find(plan, queries, search, pool);
-  DropTiesThatLose(hits, tile.floors, ids_);
+  DropTiesThatLose(hits, tile.floors, ids_, positions());
   uint64_t id_bytes = groups_ ? groups_->BytesOf(hits.rows) : 0;
   if (const auto* strings = dynamic_cast<const arrow::LargeBinaryArray*>(labels_->column(kIdLabel).get())) {
     for (const uint32_t row : hits.rows) id_bytes += strings->value_length(row);

@@ -26,6 +26,9 @@ class Ids {
     }
   }
 
+  // Only then are ids in the order of their Bytes.
+  bool are_strings() const { return strings_ != nullptr; }
+
   // The types of the two columns must satisfy table::AreComparableIds.
   std::strong_ordering Compare(size_t row, const Ids& other, size_t other_row) const {
     if (strings_ != nullptr) return Bytes(row) <=> other.Bytes(other_row);

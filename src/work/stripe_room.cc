@@ -17,6 +17,7 @@ TileInput WithFloorsOf(const Candidates& found, uint32_t k, TileInput tile) {
     if (floors.merits(query) == tile.floors.merits(query)) continue;
     tile.floors.set_merits(query, floors.merits(query));
     tile.floors.set_id_keys(query, floors.id_keys(query));
+    if (!tile.floors.tie_breakers().empty()) tile.floors.set_tie_breakers(query, "");
   }
   return tile;
 }

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "partition/ids.h"
 #include "support/errors.h"
 #include "table/rows.h"
 
@@ -98,6 +99,20 @@ TEST(Floors, ComeOnlyFromFullLists) {
   EXPECT_THAT(floors.merits(), ElementsAre(-2, -9, -2));
   EXPECT_LT(floors.id_keys(0), floors.id_keys(2));
   EXPECT_LT(floors.id_keys(2), floors.id_keys(1));
+}
+
+TEST(Floors, PartTiesOfOneIdByPosition) {
+  const Floors floors =
+      FloorsOf(ToCandidates({{{1, 5, 0}, {1, 5, 300}}, {{0, 5, 0}, {1, 5, 300}}}), 2, std::vector(2, -9.0));
+  const auto loses = [&](int query, int64_t id, uint64_t position) {
+    return LosesTie(floors, query, Ids(*ToArray(std::vector{id})), 0, position);
+  };
+  EXPECT_FALSE(loses(0, 4, 900));
+  EXPECT_FALSE(loses(0, 5, 255));
+  EXPECT_FALSE(loses(0, 5, 300));
+  EXPECT_TRUE(loses(0, 5, 512));
+  EXPECT_TRUE(loses(0, 6, 1));
+  EXPECT_FALSE(loses(1, 5, 1));
 }
 
 TEST(SealedCandidates, OpenOnlyUndamagedAndForTheirOwnJob) {

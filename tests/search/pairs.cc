@@ -67,6 +67,7 @@ std::vector<Shortcut> Shortcuts() {
           {"kept stripes"},
           {"glance at matches", kMatching},
           {"more matches"},
+          {"tie breakers", kBoth, {"--row-ids", "-k all"}},
           {"crowded block"},
           {"smaller blocks", kExact},
           {"streamed queries"},

@@ -61,7 +61,7 @@ BUGS = [
         "    pieces_.push_back(std::move(piece));",
         "    pieces_.push_back(arrived_ == 4 ? piece->Slice(0, 0) : piece);",
     ),
-    Bug("a tie dropped at the floor", "src/join/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
+    Bug("a tie dropped at the floor", "src/join/candidates.cc", "> floors.id_keys(", ">= floors.id_keys("),
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",

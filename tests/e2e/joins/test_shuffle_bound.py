@@ -33,6 +33,16 @@ def test_with_keys_that_each_fill_many_stripes(nearjoin, cluster, tmp_path, pass
     assert read_rows(tmp_path / "out") == brute_force(*tables, 10, match_on=["country"])
 
 
+@pytest.mark.parametrize("pattern", ["{:08}", "https://example.com/{}", "one for all"])
+@pytest.mark.parametrize("layout", [["--stripe-by", "lists", "--stripes", 60], ["--stream", "base"]], ids=str)
+def test_with_rows_that_all_tie(nearjoin, cluster, tmp_path, pattern, layout):
+    ids = [pattern.format(number) for number in np.random.default_rng(0).permutation(BASE_ROWS)]
+    tables = make_table(np.ones((100, 8))), make_table(np.ones((BASE_ROWS, 8)), ids, tag=np.arange(BASE_ROWS))
+    join = [*write_inputs(tmp_path, *tables), "-k", 10, "--base-columns", "tag", *layout]
+    assert nearjoin.json(*join, "--cluster", cluster.file)["shuffled_candidates"] <= 12 * 10 * 100
+    assert read_rows(tmp_path / "out") == brute_force(*tables, 10, base_columns=["tag"])
+
+
 def test_with_a_small_batch_and_a_base_in_time_order(nearjoin, tmp_path):
     random = np.random.default_rng(0)
     old, new = random.normal(size=(2, 32))
