@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/choices.h"
 #include "join/many_matches.h"
 #include "join/score_bounds.h"
 #include "plan/spec.h"
 
 namespace nearjoin {
 namespace {
+
+constexpr uint64_t kAnswersPerRecent = 16;
 
 Candidates ThoseAbove(const Candidates& all, const Floors& floors) {
   if (all.size() == 0 || floors.merits().empty()) return all;
@@ -45,7 +48,7 @@ void RunningAnswers::Take(uint32_t block, const Rows& queries) {
   kept.block = block;
   kept.queries = of_tile;
   kept.thresholds = std::move(thresholds);
-  kept.answers = {Candidates::None(queries.size())};
+  kept.answers = kept.recent = {Candidates::None(queries.size())};
 }
 
 RunningAnswers::Kept& RunningAnswers::At(uint32_t block) const {
@@ -53,16 +56,20 @@ RunningAnswers::Kept& RunningAnswers::At(uint32_t block) const {
   return blocks_.at(block);
 }
 
-Answers RunningAnswers::AnswersOf(uint32_t block) const {
+Answers RunningAnswers::AnswersOf(uint32_t block) {
   Kept& kept = At(block);
   const std::lock_guard lock(kept.mutex);
-  return kept.answers;
+  return AllOf(kept);
 }
 
 void RunningAnswers::Search(uint32_t block, const StripeLog& stripe,
                             const std::function<Candidates(const TileInput&)>& score,
                             const std::function<void(const Answers&)>& take) const {
-  const Kept& kept = At(block);
+  Kept& kept = At(block);
+  const auto known = [&kept](size_t first, size_t count) {
+    const std::lock_guard lock(kept.mutex);
+    return kept.answers.best.Slice(first, count);
+  };
   const size_t queries = kept.queries.size();
   const uint64_t room = plan_.bounds().answer_bytes() / plan_.layout().reads_per_worker() / 2;
   std::vector<Candidates> spans;
@@ -71,7 +78,7 @@ void RunningAnswers::Search(uint32_t block, const StripeLog& stripe,
     count = std::min(count, queries - first);
     const TileInput tile{
         .queries = {kept.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count))},
-        .floors = FloorsOf(AnswersOf(block).best.Slice(first, count), NeighboursSought(plan_.spec()),
+        .floors = FloorsOf(known(first, count), NeighboursSought(plan_.spec()),
                            std::span(kept.thresholds).subspan(first, count))};
     if (AreCrowded(plan_, count, spans.emplace_back(score(tile)))) {
       spans.pop_back();
@@ -96,22 +103,34 @@ void RunningAnswers::Add(uint32_t block, uint32_t task, const Answers& found) {
   Kept& kept = At(block);
   const std::lock_guard lock(kept.mutex);
   kept.tasks.insert(task);
-  Replace(kept, Merge(kept.answers, {&found, 1}, NeighboursSought(plan_.spec())));
+  Replace(kept, kept.answers, Merge(kept.recent, {&found, 1}, NeighboursSought(plan_.spec())));
+  const bool waits = Pays("recent answers", kAnswersPerRecent * kept.recent.bytes() < kept.answers.bytes());
+  NoteShortcut("recent answers", waits);
+  if (!waits) AllOf(kept);
 }
 
-void RunningAnswers::Replace(Kept& kept, Answers answers) {
+const Answers& RunningAnswers::AllOf(Kept& kept) {
+  if (kept.recent.best.size() > 0)
+    Replace(kept, Merge(kept.answers, {&kept.recent, 1}, NeighboursSought(plan_.spec())),
+            {Candidates::None(kept.queries.size())});
+  return kept.answers;
+}
+
+void RunningAnswers::Replace(Kept& kept, Answers answers, Answers recent) {
   kept.answers = std::move(answers);
-  const uint64_t bytes = kept.answers.bytes();
+  kept.recent = std::move(recent);
+  const uint64_t bytes = kept.answers.bytes() + kept.recent.bytes();
   bytes_ += bytes - kept.bytes.exchange(bytes);
 }
 
 void RunningAnswers::DepositAll(Kept& kept) {
   if (kept.bytes == 0) return;
-  Deposit deposit = depositor_.Cut(kept.block, kept.answers);
+  Deposit deposit = depositor_.Cut(kept.block, AllOf(kept));
   deposit.mutable_tasks()->Assign(kept.tasks.begin(), kept.tasks.end());
   kept.deposits.push_back(std::move(deposit));
   kept.tasks.clear();
-  Replace(kept, {Candidates::None(kept.queries.size())});
+  const Answers none{Candidates::None(kept.queries.size())};
+  Replace(kept, none, none);
 }
 
 void RunningAnswers::MakeRoom() {
@@ -122,6 +141,8 @@ void RunningAnswers::MakeRoom() {
         *std::ranges::max_element(blocks_, {}, [](const Kept& kept) { return kept.bytes.load(); });
     all.unlock();
     const std::lock_guard lock(largest.mutex);
+    // A deposit takes the floors along, and a merge may make it needless.
+    AllOf(largest);
     if (bytes_ > plan_.bounds().answer_bytes()) DepositAll(largest);
   }
 }
@@ -139,7 +160,8 @@ ReaderAnswers RunningAnswers::Above(uint32_t block, const Floors& floors, uint64
   all.unlock();
   Kept& kept = At(block);
   std::unique_lock lock(kept.mutex);
-  Answers above = kept.answers.Only(ThoseAbove(kept.answers.best, floors));
+  const Answers& known = AllOf(kept);
+  Answers above = known.Only(ThoseAbove(known.best, floors));
   if (above.bytes() > most_bytes) {
     above = {Candidates::None(kept.queries.size())};
     DepositAll(kept);

@@ -37,7 +37,7 @@ class RunningAnswers {
   void NoteMet(uint32_t task);
 
   // Those that are not deposited.
-  Answers AnswersOf(uint32_t block) const;
+  Answers AnswersOf(uint32_t block);
   // Only the rows that reach these floors, if there are any. It deposits the block if those take too much.
   ReaderAnswers Above(uint32_t block, const Floors& floors, uint64_t most_bytes, uint64_t identity);
 
@@ -49,13 +49,15 @@ class RunningAnswers {
     std::atomic<uint64_t> bytes = 0;
     std::mutex mutex;  // Guards the rest.
     Answers answers;
+    Answers recent;            // A merge copies all answers, so a few more wait here, and raise no floor.
     std::set<uint32_t> tasks;  // That have added to those.
     std::vector<Deposit> deposits;
   };
 
   Kept& At(uint32_t block) const;
-  // The caller of these two has the block's mutex.
-  void Replace(Kept& kept, Answers answers);
+  // The caller of these three has the block's mutex.
+  void Replace(Kept& kept, Answers answers, Answers recent);
+  const Answers& AllOf(Kept& kept);
   void DepositAll(Kept& kept);
 
   const Plan& plan_;

@@ -72,6 +72,7 @@ std::vector<Shortcut> Shortcuts() {
           {"smaller blocks", kExact},
           {"streamed queries"},
           {"streamed base", kExact},
+          {"recent answers", kExact},
           {"deposited answers", kExact},
           {"a second deal", kBoth, {"--match-on"}},
           {"staircase", kExact, {"--match-on"}},
