@@ -89,8 +89,10 @@ def names_of_parts(heritage):
 
 @pytest.mark.parametrize("method", METHODS)
 def test_finished_blocks_outlive_half_of_the_workers_and_the_leader(start_cluster, tables, tmp_path, method):
-    cluster = start_cluster(4, *SMALL, env=SLOW)
+    # An elevator's stripes would fit in the memory of two workers, but not in this much scratch.
+    cluster = start_cluster(4, *SMALL, *(["--scratch-size", "180M"] if method == "approx" else []), env=SLOW)
     night = Night(cluster, tmp_path, [*tables, *METHODS[method]])
+    assert night.plans()[0]["layout"]["fewest_workers"] == 3
     wait_until(lambda: len(night.parts()) > BLOCKS / 4)
     kept = names_of_parts(night.lose_half(cluster.kill))
     defects.restart_with(cluster, cluster.coordinators[0])
