@@ -72,8 +72,8 @@ with a slower search. In one process, all of the elevator's reads came from the 
 
 1. Time the full job with 4 and with 7 stripes a worker, and correct the prices of a visit and of a stop.
 2. `explain` still charges the routing and shipping of queries to the scoring, though a large job does them during the reading. It also prices a route at 205 µs, where 16 to 95 are measured.
-   Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 441 s of scoring, which is likely too much.
-3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe.
+   Its tests hold it to the runs of earlier programs, so correct both against a new full run. It gives that job 441 s of scoring, which is likely too much. [It has been repriced since](pricing.md#on-the-new-data-path).
+3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe. [The gain would be small](what-stays.md#waiting-blocks-on-scratch).
 4. A lone worker could search its readers' products in place, and write the base once.
 
 An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that. The planner now takes an elevator only if it leaves as much room as the other layout,
