@@ -59,7 +59,10 @@ def _without_shared_buffers(piece: pa.Table) -> pa.Table:
         for place, field in enumerate(piece.schema):
             if (kind := _plain(field.type, decode)) != field.type:
                 chunks = [_cast(chunk, kind) for chunk in piece.column(place).chunks]
-                piece = piece.set_column(place, field.with_type(kind), pa.chunked_array(chunks, kind))
+                plain = field.with_type(kind)
+                if getattr(field.type, "ordered", False):  # The program refuses to prefer by such a column.
+                    plain = plain.with_metadata({"nearjoinOrdered": ""})
+                piece = piece.set_column(place, plain, pa.chunked_array(chunks, kind))
     return piece
 
 

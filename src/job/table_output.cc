@@ -22,6 +22,7 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "plan/spec.h"
 #include "plan/status.h"
 #include "store/url.h"
 #include "table/parquet/parquet_writer.h"
@@ -76,6 +77,7 @@ class TableOutput : public Output {
       if (plan.spec().has_partition() && !HasTypesThatFit()) {
         const std::string& schema = pinned_.schema;
         const auto stored = schema.empty() ? arrow::schema({}) : delta::ParseSchema(schema);
+        RequireLikePartitions(plan.spec(), stored->field_names());
         plan.set_partition_schema(
             delta::FormatSchema(*delta::FitColumns(*WithoutStandInTypes(plan, *stored), schema)));
       }

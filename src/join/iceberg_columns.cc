@@ -11,6 +11,7 @@
 
 #include "delta/columns.h"
 #include "delta/schema.h"
+#include "plan/spec.h"
 #include "table/file/types.h"
 #include "table/reading/table_file.h"
 
@@ -97,6 +98,7 @@ std::shared_ptr<arrow::Schema> FitToIceberg(const arrow::Schema& columns, const 
                  std::format("column '{}' of {} {}", stored.name(), spec.iceberg().name(), cause), hint);
   };
   arrow::FieldVector unfilled = table::SchemaFromBytes(spec.iceberg().columns())->fields();
+  RequireLikePartitions(spec, arrow::Schema(unfilled).field_names());
   int32_t last_id = spec.iceberg().last_field_id();
   arrow::FieldVector fitted;
   std::set<std::string> names;

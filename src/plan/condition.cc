@@ -25,6 +25,23 @@ std::vector<table::TypePtr> TypesOf(const Snapshot& table, size_t count, int lat
   return types;
 }
 
+// They are ordered as a condition would order them.
+void SettlePreferredFolders(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
+  for (int later = spec.dedup().prefer_size(); const Dedup::Preference& preference : spec.dedup().prefer()) {
+    try {
+      SettleConditionFolders(queries, base, *table::ParsePairFilter("base.c < query.c"),
+                             PairedKeys(spec) + --later);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUsage) throw;
+      throw Error(ErrorKind::kUsage,
+                  std::format("--prefer cannot order the folders of column '{}', since some stand for values "
+                              "and some are words, or two spell one value",
+                              preference.column()),
+                  "spell the folders alike, or filter the odd ones out");
+    }
+  }
+}
+
 }  // namespace
 
 void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
@@ -34,13 +51,7 @@ void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
   SettlePartitionKeys(queries, base, PairedKeys(spec));
   const int first_key = AttributeSchema(base)->num_fields() - static_cast<int>(BaseKeyColumns(spec).size());
   for (int key = 0; key < spec.distinct_on_size(); ++key) SettleGroupKey(base, first_key + key);
-  if (!spec.dedup().prefer().empty()) {
-    // Folders are ordered as a condition would order them.
-    std::string order;
-    for (int column = 0; column < spec.dedup().prefer_size(); ++column)
-      order += std::format("{0}base.c{1} < query.c{1}", column > 0 ? " AND " : "", column);
-    SettleConditionFolders(queries, base, *table::ParsePairFilter(order), PairedKeys(spec));
-  }
+  SettlePreferredFolders(spec, queries, base);
   if (spec.where().empty()) return;
   const auto parsed = table::ParsePairFilter(spec.where());
   table::RequireFieldsAt(parsed->quoted_dots[table::Term::kQuery], queries);

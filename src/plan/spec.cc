@@ -1,14 +1,13 @@
 #include "plan/spec.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <cctype>
 #include <cmath>
 #include <format>
 #include <limits>
+#include <regex>
 
 #include "ivf/sizing.h"
 #include "plan/folders.h"
@@ -16,6 +15,8 @@
 
 namespace nearjoin {
 namespace {
+
+constexpr size_t kLongestOrder = 2000;  // The matcher recurses for each byte.
 
 void Refuse(bool wrong, const std::string& message, std::string hint = {}) {
   if (wrong) throw Error(ErrorKind::kUsage, message, std::move(hint));
@@ -162,18 +163,27 @@ JobSpec AsDedup(JobSpec spec) {
 }
 
 void AddPreferences(const std::string& text, Dedup& dedup) {
-  for (std::string_view term : absl::StrSplit(text, ',')) {
-    term = absl::StripAsciiWhitespace(term);
+  static const std::regex kTerm(R"(\s*((?:"[^"]*"|`[^`]*`|[^,])*?)(?:\s+(ASC|DESC))?\s*(,|$))",
+                                std::regex::icase);
+  static const std::regex kQuoted(R"re("([^"]*)"|`([^`]*)`)re");
+  Refuse(text.size() > kLongestOrder, std::format("--prefer takes at most {} bytes at once", kLongestOrder));
+  for (std::sregex_iterator term(text.begin(), text.end(), kTerm);; ++term) {
     Dedup::Preference& preference = *dedup.add_prefer();
-    preference.set_descending(absl::EndsWithIgnoreCase(term, " DESC"));
-    if (preference.descending() || absl::EndsWithIgnoreCase(term, " ASC"))
-      term = absl::StripAsciiWhitespace(term.substr(0, term.rfind(' ')));
-    if (term.size() > 1 && (term[0] == '"' || term[0] == '`') && term.find(term[0], 1) == term.size() - 1)
-      term = term.substr(1, term.size() - 2);
-    Refuse(term.empty(), std::format("--prefer '{}' has an empty name", text),
+    preference.set_column(std::regex_replace(term->str(1), kQuoted, "$1$2"));
+    preference.set_descending(absl::EqualsIgnoreCase(term->str(2), "DESC"));
+    Refuse(preference.column().empty(), std::format("--prefer '{}' has an empty name", text),
            "it takes COLUMN [DESC],..., as in \"quality DESC, day\"");
-    preference.set_column(term);
+    if (term->str(3).empty()) return;
   }
+}
+
+void RequireLikePartitions(const JobSpec& spec, const std::vector<std::string>& stored) {
+  const FixedColumns other = spec.has_dedup() ? FixedColumns() : FixedColumns::OfDedup();
+  const auto has = [&](const char* column) { return std::ranges::count(stored, column) > 0; };
+  Refuse(
+      spec.has_partition() && has(other.verdict) && has(other.score) && !has(FixedColumns::Of(spec).verdict),
+      std::format("the partitions of --out hold {}", spec.has_dedup() ? "joins" : "deduplications"),
+      "write joins and deduplications to different tables");
 }
 
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec) {

@@ -37,6 +37,10 @@ JobSpec AsDedup(JobSpec spec);
 // From COLUMN [ASC|DESC],... Throws kUsage.
 void AddPreferences(const std::string& text, Dedup& dedup);
 
+// Throws kUsage if the job would put a partition among those of the other kind. `stored` are the table's
+// columns.
+void RequireLikePartitions(const JobSpec& spec, const std::vector<std::string>& stored);
+
 // The columns that one table gives to --distinct-on, --where or --prefer, --differ-on and --match-on, in that
 // order. The spec has those of the last two as COLUMN or QUERY_COLUMN=BASE_COLUMN.
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec);

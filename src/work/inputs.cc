@@ -1,6 +1,7 @@
 #include "work/inputs.h"
 
 #include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <format>
 #include <utility>
@@ -63,6 +64,21 @@ void RequireJoinable(const Plan& plan) {
                             query_id.ToString(), base_id.ToString()));
   }
   RequireComparableExclusions(plan.exclusions(), plan.queries(), plan.base());
+}
+
+// A dictionary is read as its values, which would lose the order that it declares. Python decodes one
+// in its copy of a table, and marks the column.
+void RefuseOrderedCategories(const Dedup& dedup, const table::Listing& listing) {
+  for (const Dedup::Preference& preference : dedup.prefer()) {
+    const auto field =
+        listing.first_file ? listing.first_file->schema->GetFieldByName(preference.column()) : nullptr;
+    const auto* type = field ? dynamic_cast<const arrow::DictionaryType*>(field->type().get()) : nullptr;
+    const bool was_ordered = field && field->metadata() && field->metadata()->Contains("nearjoinOrdered");
+    if (!was_ordered && (type == nullptr || !type->ordered())) continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("--prefer column '{}' has categories in an order of its own", field->name()),
+                "store their codes in a column, or the values as a plain one, and prefer by that");
+  }
 }
 
 Snapshot& SnapshotOf(Plan& plan, const Input& input) {
@@ -140,6 +156,7 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
     input.table.listing = table::ListTable(store, input.table.spec, store_pool);
     NamingSide(input, [&] { table::LearnColumns(store, input.table.spec, input.table.listing); });
   });
+  RefuseOrderedCategories(spec.dedup(), inputs.tables.front().table.listing);
   // One listing gives both sides one snapshot, however the table changes meanwhile.
   if (spec.has_dedup()) inputs.tables.back().table.listing = inputs.tables.front().table.listing;
   return inputs;

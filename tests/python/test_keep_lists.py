@@ -1,4 +1,6 @@
 import numpy as np
+import pandas as pd
+import polars as pl
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
@@ -26,8 +28,6 @@ def test_a_matrix_goes_by_its_row_numbers():
 
 @pytest.mark.parametrize("form", ["arrow", "stream", "pandas", "polars", "path"])
 def test_tables_bring_the_columns_that_options_name(form, tmp_path, cluster):
-    import polars as pl
-
     pq.write_table(TABLE, tmp_path / "table.parquet")
     forms = {"arrow": TABLE, "stream": TABLE.to_reader(), "pandas": TABLE.to_pandas()}
     forms |= {"polars": pl.DataFrame(TABLE).lazy(), "path": tmp_path / "table.parquet"}
@@ -56,5 +56,10 @@ def test_errors_speak_of_keywords():
         nearjoin.dedup(TABLE, min_score=1, where="lang = 0", base_where="lang = 1")
     with pytest.raises(nearjoin.InputError, match="row_ids=True"):
         nearjoin.dedup(make_table(MATRIX, np.zeros(300, int)), min_score=1)
+    graded = TABLE.to_pandas().assign(
+        grade=pd.Categorical(["low", "high"] * 150, ["low", "high"], ordered=True)
+    )
+    with pytest.raises(nearjoin.UsageError, match="order of its own"):
+        nearjoin.dedup(graded, min_score=1, prefer="grade")
     with pytest.raises(TypeError, match="exclude_self"):
         nearjoin.dedup(MATRIX, min_score=1, exclude_self=True)

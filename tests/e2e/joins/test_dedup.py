@@ -114,6 +114,38 @@ def test_prefer_takes_fields_and_names_with_spaces(dedup):
         assert dedup(flat.drop_columns("shop").append_column("meta", meta), "--prefer", prefer) == expected
 
 
+def test_quotes_keep_a_name_whole(dedup):
+    flat = crowded_table(**{"a, desc": drawn([1, 2])})
+    table = flat.append_column("s p", pa.StructArray.from_arrays([flat["shop"].combine_chunks()], ["z z"]))
+    assert dedup(table, "--prefer", '"a, desc", `s p`."z z" DESC') == brute_force_dedup(
+        flat, 0.97, ["a, desc", "shop DESC"]
+    )
+
+
+@pytest.mark.parametrize("folders", [["10", "9", "NaN"], ["9", "09"]], ids=str)
+def test_folders_with_no_clear_order_are_refused(dedup, tmp_path, folders):
+    pq.write_to_dataset(crowded_table(grade=drawn(folders)), tmp_path / "graded", partition_cols=["grade"])
+    assert "folders of column 'grade'" in dedup(
+        tmp_path / "graded", "--prefer", "shop, grade, lang", code=USAGE
+    )
+
+
+def test_joins_and_deduplications_share_no_table_of_partitions(nearjoin, dedup, tmp_path):
+    dedup(crowded_table(), "--partition", "day=a")
+    join = [
+        "join",
+        "--queries",
+        tmp_path / "table.parquet",
+        "--base",
+        tmp_path / "table.parquet",
+        "--partition",
+        "day=b",
+    ]
+    assert "hold deduplications" in nearjoin.run(*join, "--out", tmp_path / "out", code=USAGE).stderr
+    nearjoin.run(*join, "--out", tmp_path / "joins")
+    assert "hold joins" in dedup(crowded_table(), "--partition", "day=a", out="joins", code=USAGE)
+
+
 def test_folders_are_preferred_by_their_values(dedup, tmp_path):
     table = crowded_table(grade=drawn([2.5, 10.5, 9.0]))
     pq.write_to_dataset(table, tmp_path / "graded", partition_cols=["grade"])
@@ -234,6 +266,8 @@ def test_verify_finds_one_wrong_row(nearjoin, dedup, tmp_path, row):
 def test_refusals_name_their_cause(nearjoin, dedup, tmp_path):
     table = crowded_table(tags=drawn([[1], []]))
     assert "'tags' is list" in dedup(table, "--prefer", "tags", code=USAGE)
+    grades = pa.DictionaryArray.from_arrays(drawn([0, 1]), ["low", "high"], ordered=True)
+    assert "order of its own" in dedup(crowded_table(grade=grades), "--prefer", "grade", code=USAGE)
     assert "empty name" in dedup(table, "--prefer", "shop,", code=USAGE)
     assert "shop" in dedup(table, "--prefer", "shpo DESC", code=INPUT)
     assert "--max-distance" in dedup(table, "--min-score", 1, metric="l2", code=USAGE)
