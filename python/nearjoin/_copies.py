@@ -41,6 +41,11 @@ def in_batches(matrix: np.ndarray) -> Iterator[np.ndarray]:
     return (matrix[start : start + BATCH_ROWS] for start in range(0, len(matrix), BATCH_ROWS))
 
 
+def with_mark_of_order(field: pa.Field, earlier_type: object) -> pa.Field:
+    """A copy has only the values of ordered categories, so the program must refuse to prefer by them."""
+    return field.with_metadata({"nearjoinOrdered": ""}) if getattr(earlier_type, "ordered", False) else field
+
+
 def _write_pieces(pieces: Iterator[pa.Table], file: str, folder: HandOverFolder) -> Copy:
     first = next(pieces)
     schema = _without_shared_buffers(first.slice(0, 0)).schema
@@ -59,9 +64,7 @@ def _without_shared_buffers(piece: pa.Table) -> pa.Table:
         for place, field in enumerate(piece.schema):
             if (kind := _plain(field.type, decode)) != field.type:
                 chunks = [_cast(chunk, kind) for chunk in piece.column(place).chunks]
-                plain = field.with_type(kind)
-                if getattr(field.type, "ordered", False):  # The program refuses to prefer by such a column.
-                    plain = plain.with_metadata({"nearjoinOrdered": ""})
+                plain = with_mark_of_order(field.with_type(kind), field.type)
                 piece = piece.set_column(place, plain, pa.chunked_array(chunks, kind))
     return piece
 

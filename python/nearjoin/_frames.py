@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from nearjoin._cells import has_integers, refuse_promoted_integers, slicer
-from nearjoin._copies import BATCH_ROWS
+from nearjoin._copies import BATCH_ROWS, with_mark_of_order
 from nearjoin._errors import InputError
 
 NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
@@ -142,7 +142,8 @@ def _pieces(frame: Any, options: str) -> Iterator[pa.Table]:
                 raise
             slicers.append(pa.nulls(len(frame)).__getitem__)
     for first in range(0, max(len(frame), 1), BATCH_ROWS):
-        yield pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
+        piece = pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
+        yield pa.table(piece.columns, pa.schema(map(with_mark_of_order, piece.schema, frame.dtypes)))
 
 
 def may_be_read(name: str, names: Collection[str], cells: Iterable[object], options: str) -> bool:

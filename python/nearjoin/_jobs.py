@@ -79,6 +79,8 @@ def dedup(
     other arguments are as in `join`.
     """
     own: dict[str, Any] = dict(options)
+    if isinstance(own.get("prefer"), set | frozenset):
+        raise TypeError("prefer is an order, so it must be a list and not a set")
     filters = [own.pop(name, None) for name in ("where", "base_where", "query_where")]
     if len(given := [each for each in filters if each is not None]) > 1:
         raise UsageError("where, base_where and query_where are one filter here", "pass only one of them")

@@ -1,6 +1,7 @@
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
@@ -44,6 +45,11 @@ def test_iceberg_in_and_out(tmp_path):
     stored = catalog.create_table("db.rows", TABLE.schema)
     stored.append(TABLE)
     out = catalog.create_table("db.kept", nearjoin.dedup(TABLE, min_score=1).to_arrow().schema)
+    with pytest.raises(nearjoin.UsageError, match="lacks query_id"):
+        nearjoin.join(stored, stored, out=out)
+    joins = catalog.create_table("db.joins", nearjoin.join(TABLE, TABLE, 1).to_arrow().schema)
+    with pytest.raises(nearjoin.UsageError, match="lacks id, keep"):
+        nearjoin.dedup(stored, out=joins, min_score=1)
     result = nearjoin.dedup(stored.scan("lang = 0"), out=out, min_score=0.9, prefer="quality")
     expected = brute_force_dedup(TABLE.filter(pc.field("lang") == 0), 0.9, ["quality"])
     assert rows_of(result.to_arrow()) == rows_of(catalog.load_table("db.kept").scan().to_arrow()) == expected
@@ -59,7 +65,10 @@ def test_errors_speak_of_keywords():
     graded = TABLE.to_pandas().assign(
         grade=pd.Categorical(["low", "high"] * 150, ["low", "high"], ordered=True)
     )
-    with pytest.raises(nearjoin.UsageError, match="order of its own"):
-        nearjoin.dedup(graded, min_score=1, prefer="grade")
+    for table in (graded, pa.table(graded)):
+        with pytest.raises(nearjoin.UsageError, match="order of its own"):
+            nearjoin.dedup(table, min_score=1, prefer="grade")
+    with pytest.raises(TypeError, match="not a set"):
+        nearjoin.dedup(TABLE, min_score=1, prefer={"lang", "quality"})
     with pytest.raises(TypeError, match="exclude_self"):
         nearjoin.dedup(MATRIX, min_score=1, exclude_self=True)

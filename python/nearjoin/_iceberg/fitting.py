@@ -34,7 +34,7 @@ def live_manifests(table: Table) -> list[ManifestFile]:
     return [each for each in manifests if each.has_added_files() or each.has_existing_files()]
 
 
-def require_result_table(table: Table) -> None:
+def require_result_table(table: Table, is_dedup: bool) -> None:
     name, spec = name_of(table), table.spec()
     if table.format_version != 2:
         raise UsageError(f"{name} has format version {table.format_version}, and nearjoin writes only 2")
@@ -44,7 +44,7 @@ def require_result_table(table: Table) -> None:
     is_blank = all(column.field_id in keys for column in table.schema().fields)
     columns = {column.name.lower() for column in table.schema().fields}
     was_written = any(key.startswith(turn_property("")) for key in table.properties)
-    wanted = DEDUP_COLUMNS if "duplicate_of" in columns else JOIN_COLUMNS
+    wanted = DEDUP_COLUMNS if is_dedup else JOIN_COLUMNS
     if not (is_blank or was_written) and (lacking := [c for c in wanted if c not in columns]):
         raise UsageError(
             f"{name} is no table of results: it lacks {', '.join(lacking)}",

@@ -50,7 +50,7 @@ from nearjoin._wording import reword
 
 class Replacement:
     def __init__(self, table: Table, offer: Offer, folder: str, label: str) -> None:
-        require_result_table(table)
+        require_result_table(table, is_dedup="rank" not in offer.columns.names)
         self._table = table
         self._offer = offer
         self._folder = folder

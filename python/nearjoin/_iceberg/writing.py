@@ -56,7 +56,7 @@ class IcebergOutput:
                 )
         with self._catalog_errors():
             table = self._load()
-            require_result_table(table)
+            require_result_table(table, is_dedup="table" in inputs)
             words = as_arguments({"partition": self._options.get("partition")})
             partition = find_partition(table, [word.removeprefix("--partition=") for word in words])
             location = self._folder_with_records(table) or current_folder(table)
