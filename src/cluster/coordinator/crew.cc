@@ -75,7 +75,7 @@ size_t Crew::LeftOut() const {
 std::vector<Machine> Crew::SoundMachines() const {
   const auto is_out = [&](const Address& worker) { return ailing_.contains(worker); };
   return roster_.Machines([&](const Address& worker) {
-    if (!is_given_(worker)) return false;
+    if (!is_given_(worker) || roster_.members().at(worker).latest.draining()) return false;
     const auto record = records_.find(worker);
     if (record == records_.end()) return true;
     if (record->second.failure) return false;
@@ -108,7 +108,9 @@ size_t Crew::CountBarred() const {
 
 bool Crew::IsShort() const {
   const auto is_no_help = [&](const Address& worker) { return HasFailed(worker) || OnlyServes(worker); };
-  if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, is_no_help))
+  const auto stays = [&](const Address& worker) { return !roster_.members().at(worker).latest.draining(); };
+  if (std::ranges::count_if(members_, stays) < plan_.layout().fewest_workers() ||
+      std::ranges::all_of(members_, is_no_help))
     return true;
   // Members in trouble are waited for, unless another plan could use the workers that this one leaves out.
   // If many are in trouble, all have one fault, which a plan cannot mend.

@@ -37,7 +37,8 @@ void Replanner::Look(QueuedJob& job, const Scheduler* scheduler) {
   Revise(job, scheduler, std::move(machines));
 }
 
-// Lost workers are made up for at once. Those that only sit out first get some time to recover.
+// Lost workers are made up for at once. Those that only sit out first get some time to recover, and those
+// that were asked to stop serve for as long as the job moves.
 std::vector<Machine> Replanner::ThoseLeft(QueuedJob& job, const Scheduler* scheduler) const {
   const double now = context_.runtime.Now();
   const bool is_due = alone_ || now - job.shortage->looked_at >= kShortageSeconds;
@@ -47,6 +48,7 @@ std::vector<Machine> Replanner::ThoseLeft(QueuedJob& job, const Scheduler* sched
   // Those that other jobs have will be free again, and an ailing worker is better than none.
   const bool needs_ailing = job.shortage->needs_ailing;
   std::vector<Machine> machines = context_.roster.Machines([&](const Address& worker) {
+    if (context_.roster.members().at(worker).latest.draining()) return false;
     return scheduler == nullptr || crews_.JobOf(worker) != job.id() ||
            (needs_ailing && !scheduler->crew().HasFailed(worker));
   });

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -122,6 +123,22 @@ def test_answers_that_were_saved_between_passes_count(
     report = night.assert_right()
     assert report["workers"] == 2
     assert "ANSWER_SAMPLE" not in [step.get("kind") for step in night.revision(1)["steps"]]
+
+
+def test_a_job_does_not_wait_for_more_stopped_workers_than_it_can_spare(start_cluster, tables, tmp_path):
+    cluster = start_cluster(4, *SMALL, env=SLOW)
+    stopped = cluster.workers[:2]
+    for worker in stopped:
+        cluster.kill(worker)
+        worker["command"] += ["--hand-over", "3600"]
+        cluster.restart(worker)
+    wait_until(lambda: sum(worker["alive"] for worker in cluster.status()["workers"]) == 4)
+    night = Night(cluster, tmp_path, tables, "--passes", 2, "--min-workers", 4)
+    wait_until(lambda: night.carries("SCORE"))
+    for worker in stopped:
+        cluster.signal(worker, signal.SIGTERM)
+    assert night.assert_right()["workers"] == 2
+    wait_until(lambda: not any(map(cluster.is_running, stopped)))
 
 
 def test_workers_that_wake_up_in_the_old_plan_add_no_rows(start_cluster, tables, tmp_path):
