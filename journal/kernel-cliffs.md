@@ -46,3 +46,18 @@ searched again: 4.2 s.
 With one feature near 1e6, float32's slack is as wide as the scores' spread: 35 CPU-seconds for 4,000 x 200,000 x 128, against 0.85 for noise. Moving
 the origin changes dot products, so it had been left out. But moving only the rows changes all of a query's products alike, by an amount that float64 can
 keep: 0.7 s. It is done only where the mean is 32 times the spread, since rows of uneven length prune by their distance from zero. A sieve's space stays as it was.
+
+## Near copies among other rows
+
+Half of 12,000 x 500,000 x 256 lay in one cluster, a hundredth as wide as the data. I expected that k-means could not part it. It did, but half of those cells also got a few ordinary rows.
+Their radius was then 0.95 in place of 0.011. Float32's slack grows with its square, and was as wide as the scores' spread. Such **strays** now go to cells of their own.
+
+| CPU-seconds, measured in turn on a busy machine | Three runs |
+|---|---|
+| Before | 24.1, 22.7, 22.6 |
+| Strays leave each leaf of 256 rows or more | 9.5, in one run. Short leaves join the next, and brought theirs along |
+| **Strays leave each cell** | 2.9, 2.5, 2.5 |
+| With `--stripes 12 --stripe-by lists`, which had avoided the cliff | 3.3, 3.2, 3.2 |
+| Data with no such cluster: before; now | 2.4, 2.5, 2.3; 2.8, 2.5, 2.4 |
+
+Seven rows tell whether a cell is tight, and only then are all measured. A shard with too few queries to be clustered gets no such help.

@@ -57,6 +57,20 @@ TEST(AwkwardData, NearDuplicates) {
   ExpectFewScores(Noise(kRows, kDims, nudge), Noise(kQueries, kDims, nudge), Metric::kCosine);
 }
 
+TEST(AwkwardData, NearDuplicatesAmongOtherRows) {
+  const auto nudge = [](double value, size_t row, uint32_t dim) {
+    return std::cos(dim) + (row % 64 == 63 ? 0.5 : 1e-3) * value;
+  };
+  const Table base = Noise(kRows, kDims, nudge);
+  const Table queries = Noise(kQueries, kDims, nudge);
+  for (const Metric metric : {Metric::kCosine, Metric::kL2}) {
+    const ShardInput input = InputFor(base, metric);
+    const Search search{queries.matrix(), 10};
+    const Hits hits = ExpectBruteForce(input, search);
+    EXPECT_LT(Rescored(input, search), hits.pairs / 20);
+  }
+}
+
 TEST(AwkwardData, MassesOfRowsAtCosineOne) {
   ExpectFewScores(Plain(4 * kRows, 1), Plain(kQueries, 1), Metric::kCosine);
 }

@@ -54,6 +54,7 @@ std::vector<Shortcut> Shortcuts() {
   return {{"pruning"},
           {"wide codes"},
           {"clustered cells"},
+          {"strays", kExact, {"--match-on"}},
           {"rotation"},
           {"prefixes"},
           {"sparse rows", kBoth, {"L2", "HAMMING"}},

@@ -5,6 +5,7 @@
 #include "base/choices.h"
 #include "base/error.h"
 #include "kernel/prepare/length_classes.h"
+#include "kernel/prepare/strays.h"
 #include "kernel/promise.h"
 
 namespace nearjoin::kernel {
@@ -70,6 +71,8 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
     if (preparation.sieve && RowsOf(list).size() > LongList())
       SortByPromise(input.metric, input.centroids.Slice(list, 1), base, RowsOf(list));
     cuts[i] = Cut(list, leaf_of_row, class_of_row, most_rows, pool);
+    if (tree_ && RowsOf(list).size() > LongList())
+      SetStraysApart(base, input.metric, most_rows, cuts[i], pool);
   });
 
   first_cell_.resize(lists() + 1);
@@ -89,8 +92,8 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
 uint64_t CellMap::MostCells(uint64_t rows, uint32_t dims, uint64_t lists, bool sieves) {
   const uint32_t most_rows = MostCellRows(StrideOf(dims, sieves));
   if (sieves) return std::min(lists, rows) + rows / most_rows;
-  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / most_rows +
-         kOutlierClasses * std::min(lists + 1, rows / kShortestCutList);
+  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + 2 * rows / most_rows +
+         (kOutlierClasses + 1) * std::min(lists + 1, rows / kShortestCutList);
 }
 
 uint64_t CellMap::BytesOfTree(uint64_t rows, uint32_t dims) {
@@ -168,6 +171,27 @@ std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row
     run = {list, run.first + run.rows, 0, by_leaf ? key + 1 : 0};
   }
   return cells;
+}
+
+// The strays of one list's cells go last, in the order of those and in cells of their own.
+void CellMap::SetStraysApart(const Vectors& base, Metric metric, uint32_t most_rows, std::vector<Cell>& cells,
+                             Pool& pool) {
+  std::vector<uint32_t> counts(cells.size());
+  pool.ParallelFor(cells.size(),
+                   [&](size_t i) { counts[i] = PartitionStrays(base, metric, RowsOf(cells[i])); });
+  std::vector<uint32_t> strays;
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const std::span<const uint32_t> rows = RowsOf(cells[i]);
+    cells[i].first -= strays.size();
+    cells[i].rows -= counts[i];
+    if (!strays.empty()) std::ranges::copy(rows.first(cells[i].rows), RowsOf(cells[i]).begin());
+    std::ranges::copy(rows.last(counts[i]), std::back_inserter(strays));
+  }
+  NoteShortcut("strays", !strays.empty());
+  const Cell& last = cells.back();
+  const Cell apart{last.list, last.first + last.rows, static_cast<uint32_t>(strays.size()), UINT32_MAX};
+  std::ranges::copy(strays, RowsOf(apart).begin());
+  AppendEvenly(apart, most_rows, cells);
 }
 
 uint32_t CellMap::CellOfLeaf(CellRange cells, uint32_t leaf) const {

@@ -63,6 +63,8 @@ class CellMap {
   Array<uint32_t> TrainAndAssign(const ShardInput& input, const Vectors& base, bool refine, Pool& pool);
   std::vector<Cell> Cut(uint32_t list, const Array<uint32_t>& leaf_of_row, const Array<uint8_t>& class_of_row,
                         uint32_t most_rows, Pool& pool);
+  void SetStraysApart(const Vectors& base, Metric metric, uint32_t most_rows, std::vector<Cell>& cells,
+                      Pool& pool);
 
   mutable Ragged<uint32_t> by_list_;  // Its user may reorder a cell's rows.
   std::vector<uint32_t> first_cell_;  // By list, and one more.
