@@ -18,7 +18,7 @@ from tests.faults.record import PATIENCE_SECONDS, Call, Job, Overwrite, Recorder
 FINISH_SECONDS = 180
 """No call may take longer, and none is repeated this long after the load has stopped."""
 JOINS = ["plain", "filtered", "options", "options", "passes", "approx", "approx-options", "approx-passes"]
-JOINS += ["where", "approx-distinct", "int8", "bits", "every-match", "dedup", "approx-dedup"]
+JOINS += ["where", "approx-distinct", "int8", "bits", "every-match", "crowded", "dedup", "approx-dedup"]
 JOINS_OF_FOUR_COLUMNS = ["plain", "filtered", "approx"]
 SCHEDULES: list[list[str]] = [[], [], [], ["--priority=1"], ["--priority=-1"], ["--min-workers", "2"]]
 INDEX_STORY = ["index", "index-refresh", "approx-indexed", "index-after-delete", "exact-indexed"]

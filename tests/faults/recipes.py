@@ -19,6 +19,8 @@ GRID = 0.3
 WORKER_MEMORY = "128M"
 NOTE_BYTES = 16_000
 """A base that carries its notes is too large for that memory, and takes several passes."""
+FAMILY_BYTES = 40_000
+"""Every query finds a few rows with so long a key, which crowds its block."""
 FILTERS = {
     "shop = 1": pc.field("shop") == 1,
     "shop BETWEEN 2 AND 9": (pc.field("shop") >= 2) & (pc.field("shop") <= 9),
@@ -94,6 +96,15 @@ def _unpacked(table: pa.Table, recipe: Recipe) -> pa.Table:
     return table.set_column(1, "vector", pa.array(values[:, : int(recipe.option("--use-dims"))].tolist()))
 
 
+def _with_popular_families(table: pa.Table) -> pa.Table:
+    """Under `dot`, each query's best rows are among the first eight."""
+    vectors = vectors_of(table).astype(np.float32)
+    axes = np.eye(4, vectors.shape[1])
+    vectors[:8] = 1000 * GRID * np.vstack([axes, -axes])
+    families = [f"{row:<{FAMILY_BYTES if row < 8 else 1}}" for row in range(table.num_rows)]
+    return make_table(vectors, table["id"], family=pa.array(families))
+
+
 class Tables:
     """Clustered vectors on a coarse grid, so that scores often tie, and base ids that repeat."""
 
@@ -136,6 +147,7 @@ class Tables:
     def write(self, inputs: str) -> None:
         others = {"few.parquet": self.few_queries, "noted.parquet": self.noted_base}
         others |= {"packed-queries.parquet": _packed(self.queries), "packed.parquet": _packed(self.base)}
+        others["popular.parquet"] = _with_popular_families(self.base)
         for name, table in (self.files | others).items():
             storage.put(f"{inputs}/{name}", parquet_bytes(table))
         storage.put(f"{inputs}/seen.parquet", parquet_bytes(self.excluded, row_group_size=5000))
@@ -153,6 +165,8 @@ class Tables:
             queries, base = self.few_queries, self.noted_base
         elif recipe.base == "packed.parquet":
             queries, base = (_unpacked(_packed(table), recipe) for table in (queries, base))
+        elif recipe.base == "popular.parquet":
+            base = _with_popular_families(base)
         elif recipe.base == "delta":
             base = self.versions[int(recipe.option("--base-version"))]
         if where := recipe.option("--query-where"):
@@ -242,6 +256,7 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
     probing: Option = ["--approx", "--nprobe", "3"], {}
     where: Option = ["--where", "base.shop > query.shop - 2 AND score != 1"], {"where": _meets_condition}
     distinct: Option = ["--distinct-on", "shop"], {"distinct_on": ["shop"]}
+    families: Option = ["--distinct-on", "family"], {"distinct_on": ["family"]}
     k = rng.choice([1, 5, 12])
     recipes = [
         join("plain", "base", k),
@@ -256,6 +271,7 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         join("int8", "packed.parquet", k, packed("int8", 4)),
         join("bits", "packed.parquet", k, packed("bits", 37), metric="hamming"),
         join("every-match", "base", None, *_choices_of_result(metric)[: 1 + seed % 4]),
+        join("crowded", "popular.parquet", 3, families, *[probing][seed // 2 % 2 :], metric="dot"),
         dedup("dedup"),
         dedup("approx-dedup", probing, (["--lists", "12"], {})),
         index("index", 0),
