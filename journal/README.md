@@ -125,6 +125,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Inboxes: the queries travel while the base is read](inboxes.md)
 - [Streaming past a small table](small-tables.md)
 - [Paying for matches, and `-k all`](every-match.md)
+- [Blocks that pass their bounds](crowded-blocks.md)
 - [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)
 
 ## Jobs on real machines

@@ -36,6 +36,6 @@ Wall seconds on four busy cores, with 35,808 rows in each result.
 ## What is left
 
 1. A block in passes cannot be split, since its answers wait in one file. A numbered k is still planned in full there, and
-   `-k all` fails if a block is crowded. A revision with smaller blocks would end both.
+   `-k all` [begins again with smaller blocks](crowded-blocks.md) if one is crowded.
 2. One query's matches are all in memory at once, whatever the plan allows.
 3. Under `--distinct-on`, `verify` takes time that grows with the square of a query's matches.

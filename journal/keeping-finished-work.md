@@ -53,6 +53,17 @@ A hash, and not a place in the itinerary, since the next owner visits in another
 to one a minute, and to almost none under APPROX. A search looks for a waypoint only once it has run for 2 s, so short blocks make no call. APPROX's last round is not saved: its lists
 follow from the floors before it. No gain in time was measured, since the jobs above have no long block.
 
+## More stopped workers than a plan can spare
+
+Stopped workers counted as members until they exited, so the job lacked nobody. If the others had no room for their stripes, it stood still for the 25 s of the hand-over.
+Counting them as lost at once would be simplest. But a short job often ends while they still serve: 9.5 s against 12.5 with kills. So the job lacks them at once, and is planned again after the usual 5 s without progress.
+
+These are **measured** seconds for EXACT on 300k x 2M x 128, when five of eight workers go halfway. Each is one run on a busy machine.
+
+| Undisturbed | Killed | Stopped, before | Stopped, now |
+|---|---|---|---|
+| 16 | 23 | 46 | 29 |
+
 ## Not built
 
 - Survivors read their share of the inputs again. That took 1 to 4 s here, but with a slow store it is the larger part of a revision's cost. Their products could outlive the run, as stripes do.

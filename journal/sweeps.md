@@ -76,8 +76,7 @@ with a slower search. In one process, all of the elevator's reads came from the 
 3. Let a waiting block keep its queries on scratch. That frees a third of its memory, and only a block that waits wholly on scratch could end waves, and with them passes for joins that probe. [The gain would be small](what-stays.md#waiting-blocks-on-scratch).
 4. A lone worker could search its readers' products in place, and write the base once.
 
-An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that. The planner now takes an elevator only if it leaves as much room as the other layout,
-so **most joins with string ids, `--distinct-on` or `--exclude` keep the old path**. A revision with smaller blocks, when one passes its bound, would cure the kind, and `-k all` in passes too.
+An elevator's open blocks share the spare memory, so each has less room for long ids or excluded pairs. Nine jobs that 0.3.0 commits failed on that, until [such blocks were done in sets](crowded-blocks.md).
 
 ## Long ids under an elevator
 

@@ -1,0 +1,42 @@
+# Blocks that pass their bounds
+
+## The problem
+
+A plan goes by the mean id and the mean number of excluded pairs. Near queries share a block, so one block may have all the long ids or all the heavy users, and it then failed the job midway.
+[An elevator](sweeps.md) has more blocks open, and less room for each. So nine jobs that 0.3.0 commits failed on it, and the planner kept most joins with string ids, `--distinct-on` or `--exclude` off it.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep such joins off the elevator (`88523f38`) | Removed. It kept two paths, and the other failed too |
+| Only a revision with smaller blocks | It serves every step, but inherits nothing. One block at the end of a long job would double its time, and all other blocks would shrink too |
+| Only sets, as for [many matches](every-match.md) | A block in passes hands all its answers on in one file. Files for each set would reach into receipts, inheritance and narrowing |
+| **One error for all three causes. Sets in one pass, and otherwise the revision** | Chosen. The revision is an amendment like the sample's, so it took about 30 lines |
+
+- A holder that finds too many bytes of ids answers the tile with that error, and stays in the crew. Joined tiles are declined, and come again singly.
+- Each set gathers its own excluded pairs, by the range of its keys. So the queries are sorted before the first cut.
+- A holder joins parked tiles only up to half of one block's room for pairs, since heavy users' blocks all go to the same stripes.
+- One query that passes a block's bound may have all the free memory. A worker has one such at a time.
+- The sample's blocks are cut too. Their sets' answers are stored together at the end: a file that grew set by set could be read half done.
+
+The seeded search found one fault. In passes, blocks of one row on average still have a few, and could neither shrink nor be cut. They now count as one query.
+
+## Measured
+
+Twenty-one seeded approximate joins of 30,000 to 150,000 x 500,000 or 900,000 x 64, with 200 to 400 MiB. One to three topics in 200 have ids or group keys of 300 to 4,000 bytes, or up to 2,000 near queries exclude up to 450,000 rows each.
+Each ran once, on a busy machine.
+
+| Jobs | Commit on 0.3.0 | Commit now | Seconds where both commit: 0.3.0; now |
+|---|---|---|---|
+| 12 on four workers, all with an elevator | 5 | 12 | 10.0; 10.7 |
+| 9 in one process, 7 of them in passes | 2 | 8 | 8.4; 8.3 |
+
+All kept within their memory, and gave the digest of a run with 3 GiB. The one that fails has its long ids in adjacent rows, and does so while it reads.
+The slowest took 12 s, three times as long as its like, and ended with blocks of 27 queries.
+
+## What is left
+
+1. In passes, one query that is heavy by itself shrinks all blocks, and each quartering begins the job again. A large job then has too many tasks, and fails.
+2. A block's sets run one after another, and a lost owner does them all again.
+3. The pairs of one partition, and the long values of one read, still fail the job if they pass their bounds.
