@@ -21,11 +21,11 @@ void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   if (error.kind() == ErrorKind::kUnavailable && !error.lacks_memory()) {
     // A call that was given up has been trouble since it began, and the next may take as long.
     const double silence = runtime_.store().UnansweredUrl().empty() ? 0 : kStoreDeadlineSeconds;
-    if (trouble_.empty() || now - last_trouble_at_ > kTroubleSeconds) first_trouble_at_ = now - silence;
+    if (now - spell_.last_at > kTroubleSeconds) spell_.first_at = now - silence;
     trouble_ = ToFailure(error).message();
-    last_trouble_at_ = now + silence;
+    spell_.last_at = now + silence;
     // A job's end deletes the folders in which its workers still write, and they hear of it a moment later.
-    const bool has_lasted = now - first_trouble_at_ >= kBeatSeconds;
+    const bool has_lasted = now - spell_.first_at >= kBeatSeconds;
     if (has_lasted && std::exchange(logged_, trouble_) != trouble_)
       spdlog::warn("trying again: {}", error.what());
   } else if (!failure_) {
@@ -47,9 +47,9 @@ void Troubles::Describe(Heartbeat& heartbeat) const {
   if (failed_task_) *heartbeat.mutable_failed_task() = failed_task_->ToProto();
   heartbeat.set_fails_to_serve(fails_to_serve_);
   heartbeat.set_late_store_seconds(static_cast<float>(deadline::LongestSilence()));
-  if (now - last_trouble_at_ < kTroubleSeconds) {
+  if (!trouble_.empty() && now - spell_.last_at < kTroubleSeconds) {
     heartbeat.set_trouble(trouble_);
-    heartbeat.set_trouble_seconds(last_trouble_at_ - first_trouble_at_);
+    heartbeat.set_trouble_seconds(spell_.last_at - spell_.first_at);
   }
   for (const auto& [wanted, at] : wanted_at_) {
     if (now - at > kWantLastsSeconds) continue;

@@ -1,6 +1,7 @@
 // What goes wrong on a worker during one run, as its heartbeats tell it.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 
@@ -11,6 +12,12 @@ namespace nearjoin {
 
 class Troubles {
  public:
+  // Passing errors that have followed each other closely.
+  struct Spell {
+    double first_at = 0;
+    double last_at = -INFINITY;
+  };
+
   Troubles(Runtime& runtime, std::function<void()> report_now)
       : runtime_(runtime), report_now_(std::move(report_now)) {}
 
@@ -23,6 +30,10 @@ class Troubles {
   // report lapses unless the call is repeated.
   void Want(uint32_t step, std::optional<uint32_t> task);
 
+  Spell spell() const { return spell_; }
+  // The next error may continue the spell of an earlier revision.
+  void GoOnFrom(Spell spell) { spell_ = spell; }
+
   void Describe(Heartbeat& heartbeat) const;
 
  private:
@@ -34,8 +45,7 @@ class Troubles {
   std::optional<TaskId> failed_task_;
   std::string trouble_;
   std::string logged_;
-  double first_trouble_at_ = 0;
-  double last_trouble_at_ = 0;
+  Spell spell_;
   std::map<std::pair<uint32_t, std::optional<uint32_t>>, double> wanted_at_;
   bool only_serves_ = false;
   bool fails_to_serve_ = false;

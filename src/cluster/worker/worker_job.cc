@@ -61,6 +61,7 @@ WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, H
   const std::shared_ptr<Store> proving = WithInputSums(runtime.store(), orders.state_url(), orders.job_id());
   context_.store = {new GuardedStore(*proving, orders.state_url(), GuardedStore::Role::kWorker),
                     [proving](const GuardedStore* store) { delete store; }};
+  if (kept_.troubled_run_id == RunIdOf(run_id())) context_.troubles.GoOnFrom(kept_.spell);
   context_.on_crowded = [this](TaskId task, const Error& error) {
     return assignments_.contains(task) && assignments_.at(task).OnCrowded(context_, task, error);
   };
@@ -144,8 +145,12 @@ void WorkerJob::OpenGate(const std::optional<std::string>& state_identity) {
 }
 
 KeptStripes WorkerJob::Kept() const {
-  if (!UsesStripes()) return kept_;
-  return {context_.plan().stripes_name(), relay_->ToKeep(), holder_->BuiltStripes()};
+  KeptStripes kept =
+      UsesStripes() ? KeptStripes{context_.plan().stripes_name(), relay_->ToKeep(), holder_->BuiltStripes()}
+                    : kept_;
+  kept.troubled_run_id = RunIdOf(run_id());
+  kept.spell = context_.troubles.spell();
+  return kept;
 }
 
 // Only this keeps the trouble known of a worker that sits out, or whose tasks others have finished.

@@ -19,6 +19,8 @@ struct KeptStripes {
   StripesByNumber stripes;
   std::string checked_run_id;  // While it opened that run's files, it showed that it sees the stores.
   std::optional<std::string> state_identity;  // What it found then.
+  std::string troubled_run_id;                // Without its revision.
+  Troubles::Spell spell;
 
   void Describe(Heartbeat& heartbeat) const;
 };
