@@ -65,8 +65,9 @@ std::optional<Prediction> WithRoomFor(uint32_t matches, const JobShape& shape, c
 uint32_t LikelyMatches(Store& store, const Plan& plan, Pool& store_pool) {
   const JobSpec& spec = plan.spec();
   const uint64_t most = std::min<uint64_t>(spec.k(), ExpectedMatches(plan.base()));
-  if (!HasThreshold(spec) || !spec.match_on().empty() || !spec.where().empty() ||
-      !spec.distinct_on().empty() || most == 0 || ExpectedMatches(plan.queries()) == 0 ||
+  const bool may_bar_most = !spec.match_on().empty() || !spec.where().empty() || !spec.distinct_on().empty();
+  if (!HasThreshold(spec) || (may_bar_most && spec.k() == kEveryMatch) || most == 0 ||
+      ExpectedMatches(plan.queries()) == 0 ||
       !PaysInPlan("glance at matches", most > kLargestPlannedK && most * ExpectedMatches(plan.queries()) >=
                                                                       kFewestCandidatesToGlance))
     return 0;

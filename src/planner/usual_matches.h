@@ -8,8 +8,9 @@
 
 namespace nearjoin {
 
-// The mean that a glance at both tables suggests, with at most k for a query. It is 0 where that would not
-// repay the glance, or where options bar pairs that it cannot tell. It changes no row.
+// The mean that a glance at both tables suggests, with at most k for a query. It changes no row, and is 0
+// where it would not repay the glance. It counts pairs that a condition bars, so under -k all, where nothing
+// would limit that error, it is then 0 too.
 uint32_t LikelyMatches(Store& store, const Plan& plan, Pool& store_pool);
 
 // `best` lays out a shape for all of its k.

@@ -11,7 +11,7 @@ from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 from peaks import noise, run_within
 
 ALL = ["-k", "all"]
-UNFORESEEN = ["--where", "base.tag >= 0"]  # Under a condition the planner does not count matches.
+UNFORESEEN = ["--where", "base.tag >= 0"]  # The planner then counts no matches for -k all.
 
 
 def crowd(rows, crowded, seed):
@@ -74,6 +74,7 @@ def test_blocks_are_planned_for_the_matches_that_a_glance_finds(nearjoin, tmp_pa
     assert few >= block_rows("-k", 20)
     assert few > some > most
     assert most == pytest.approx(block_rows("-k", 2000), rel=0.01)
+    assert block_rows("-k", 2000, "--min-score", 0, "--where", "base.id != query.id") < some
 
 
 def test_an_approximate_join_reaches_its_recall(nearjoin, tmp_path):
