@@ -124,6 +124,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [What the new data path does not replace](what-stays.md)
 - [Inboxes: the queries travel while the base is read](inboxes.md)
 - [Streaming past a small table](small-tables.md)
+- [Loose thresholds, cheaper streams and shorter scratch](cheaper-streams.md)
 - [Paying for matches, and `-k all`](every-match.md)
 - [Blocks that pass their bounds](crowded-blocks.md)
 - [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)

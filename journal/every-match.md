@@ -1,5 +1,7 @@
 # Paying for matches, and `-k all`
 
+[cheaper-streams.md](cheaper-streams.md) overrules the room for six matches: a glance now sizes it.
+
 ## The problem
 
 To get every match under a threshold, the manual said to raise k. Blocks were then sized as if each query had k. A

@@ -37,8 +37,5 @@ Independent tests and the simulator gave these. None has had a fix tried.
 - After a peer's pause of 2.5 s, a cut-off worker twice cost 30 s in place of 6 to 9. The pause may pass for congestion.
 - At 150 ms for each read, a `.parquet` job took over 90 s with its read-back, and 40 s without.
 - Optional copies of partitions may spend all their time on writing, and then be dropped before their read-back.
-- A threshold that most rows pass, with a k of 200 to 5,000, takes 2 to 2.7 times as long as on 0.3.0: the plan has room for six matches, so searches are repeated and blocks split. The planner's glance could tell.
 - `--approx` runs exactly up to 8,192 queries, but at 8,000 that takes 1.5 to 1.7 times as long as probing did, on real text too. The true crossing is near 4,000.
-- A base that streams by choice takes 1.7 to 2.4 times the CPU of one on scratch, for 8,000 generated queries. The wall times were equal at k=20.
 - Every worker gets as many stripes as the smallest can hold, whatever its cores. EXACT on workers of three threads and one took 1.9 times as long as on four equal ones, in one run on a busy machine.
-- Floors break ties by the first eight bytes of an id. With thousands of tied rows whose ids share those, or repeat, an exact join shuffles k from every worker, as on 0.3.0.

@@ -1,5 +1,7 @@
 # Streaming past a small table
 
+[cheaper-streams.md](cheaper-streams.md) overrules when a base streams, the figures, and the float32 on scratch.
+
 ## The problem
 
 The larger table had to fit in memory or on scratch, however small the other was. With 1 GiB and no disk, 1,000 queries
