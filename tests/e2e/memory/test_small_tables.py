@@ -45,6 +45,20 @@ def test_the_large_table_is_read_once_and_kept_nowhere(nearjoin, tmp_path, large
     assert digest(nearjoin, tmp_path / "short") == digest(nearjoin, tmp_path / "ample")
 
 
+def test_many_queries_get_long_chunks_within_the_memory(nearjoin, tmp_path):
+    tables = make_table(noise(8000, 16, seed=1)), make_table(noise(1_000_000, 16))
+    join = [*write_inputs(tmp_path, *tables, row_group_size=100_000), "-k", 3]
+    short = [*NO_DISK, "--stream", "base"]
+
+    def chunk_rows(*words):
+        return nearjoin.json("explain", *words, "-k", 3, *short, "--memory", "1G")["layout"]["chunk_rows"]
+
+    sizes = ["--base-rows", "100M", "--dims", 256, "--query-rows"]
+    assert chunk_rows(*sizes, 8000) > 4 * chunk_rows(*sizes, 100)
+    run_within(nearjoin, 200, *join, *short)
+    nearjoin.run("verify", *join[1:], "--sample", 200)
+
+
 def test_streamed_queries_probe_as_kept_ones_do(nearjoin, tmp_path, large):
     join = ["join", "--queries", large, "--base", small(tmp_path, 2000), "-k", 2, *NO_DISK]
     join += ["--approx", "--lists", 16, "--nprobe", 2]
