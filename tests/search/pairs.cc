@@ -56,6 +56,7 @@ std::vector<Shortcut> Shortcuts() {
           {"clustered cells"},
           {"strays", kExact, {"--match-on"}},
           {"rotation"},
+          {"rough points"},
           {"prefixes"},
           {"sparse rows", kBoth, {"L2", "HAMMING"}},
           {"stretches"},

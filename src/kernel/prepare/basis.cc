@@ -52,6 +52,28 @@ Array<float> LayOut(const MatrixXd& directions, size_t stride) {
   return rotation;
 }
 
+ShortRotation Shorten(const MatrixXd& directions, size_t stride) {
+  ShortRotation rotation{Array<int16_t>(ShortRotation::SizeFor(stride))};
+  std::fill_n(rotation.codes.data(), rotation.codes.size(), 0);
+  rotation.scale =
+      static_cast<float>(std::max(1 / kLongestShortColumn, directions.cwiseAbs().maxCoeff() / INT16_MAX));
+  MatrixXd errors = directions;
+  for (Index output = 0; output < directions.cols(); ++output) {
+    for (Index input = 0; input < directions.rows(); ++input) {
+      const auto code = static_cast<int16_t>(std::lround(directions(input, output) / rotation.scale));
+      rotation.codes[ShortRotation::PlaceOf(input, output, stride)] = code;
+      errors(input, output) -= static_cast<double>(rotation.scale) * code;
+    }
+  }
+  // The fourth powers of the singular values add up to the squares of this matrix, of which half is written.
+  MatrixXd half = MatrixXd::Zero(errors.rows(), errors.rows());
+  half.selfadjointView<Eigen::Lower>().rankUpdate(errors);
+  const double of_matrix = std::pow(2 * half.squaredNorm() - half.diagonal().squaredNorm(), 0.25);
+  const double of_offset = (std::sqrt(stride) / 2 + 1) / kShortOffsetLength;
+  rotation.drift = static_cast<float>(1.01 * (of_matrix + of_offset));
+  return rotation;
+}
+
 }  // namespace
 
 Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride, bool screen) {
@@ -85,6 +107,7 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
   // The proof of the bound rests on this.
   if (!((directions.transpose() * directions - MatrixXd::Identity(dims, dims)).norm() < 0x1p-30)) return {};
   basis.rotation = LayOut(directions, stride);
+  basis.short_rotation = Shorten(directions, stride);
   return basis;
 }
 

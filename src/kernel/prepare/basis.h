@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kernel/array.h"
+#include "kernel/prepare/short_rotation.h"
 
 namespace nearjoin::kernel {
 
@@ -25,6 +26,7 @@ struct Basis {
   // Orthogonal but for its rounding to float32; empty to keep the axes. It is laid out by block of
   // kWidestVector outputs, then input, then output.
   Array<float> rotation;
+  ShortRotation short_rotation;
   std::vector<Prefix> prefixes;  // Shortest first.
 };
 

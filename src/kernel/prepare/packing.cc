@@ -48,14 +48,17 @@ class Packer {
     rows_ = cell_map_.RowsOf(cell_map_.cells()[number]);
     cell_ = &out_.cells[number];
     float* centre = &out_.centres[number * stride_];
+    float further_drift = 0;
     if (space_.sieves()) {
       double unused = 0;
       space_.Place(centroids_, {&cell_map_.cells()[number].list, 1}, Side::kCentroid, centre, &unused);
     } else {
-      Place(0, rows_.size());
+      space_.PlaceUnrotated(base_, rows_, Side::kBase, points_.data(), squares_.data());
       FindMean(rows_.size(), [&](size_t index) { return Point(index); }, stride_, centre);
+      further_drift = space_.RotateAround(centre, points_.data(), rows_.size());
     }
     Measure(centre);
+    cell_->drift += further_drift;
     if (!cell_->filtered) {
       cell_->originals = cell_->berths = rows_.size();
       std::ranges::copy(rows_, &out_.row_of_berth[cell_->first_berth]);

@@ -34,8 +34,8 @@ bool IsSievable(const Matrix& stored, float length) {
   return 8 * zeros < 7 * stored.dims && length < kFarthest;
 }
 
-void Describe(const Space& space, float longest_row, std::span<const uint32_t> indices, const double* squares,
-              QueryPoints& queries) {
+void Describe(const Space& space, float longest_row, bool rough, std::span<const uint32_t> indices,
+              const double* squares, QueryPoints& queries) {
   for (size_t i = 0; i < indices.size(); ++i) {
     float* point = queries.point(indices[i]);
     QueryFacts& query = queries.facts[indices[i]];
@@ -48,7 +48,7 @@ void Describe(const Space& space, float longest_row, std::span<const uint32_t> i
       query.kind = QueryFacts::Kind::kTooLong;
       std::fill_n(point, space.stride(), 0.0F);  // Infinities would mislead the grouping.
     } else {
-      query.drift = space.Drift(query.length);
+      query.drift = space.Drift(query.length) + (rough ? space.RoughDrift(query.length) : 0);
       query.sievable = space.sieves() && IsSievable(queries.stored.Slice(indices[i], 1), query.length);
       // Under l2, the biases at the origin vary too much within a panel, unless vectors have unit length.
       query.always_centred =
@@ -95,7 +95,8 @@ HWY_EXPORT(EncodeSome);
 
 constexpr size_t kBatch = 96;
 
-QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool)
+QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool,
+                         bool rough)
     : stored(stored),
       stride(space.stride()),
       pickings{{{false, stride}, {true, stride}}},
@@ -110,8 +111,8 @@ QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest
     double squares[kBatch];
     const std::span indices(batch, end - begin);
     std::iota(indices.begin(), indices.end(), begin);
-    space.Place(vectors, indices, Side::kQuery, point(begin), squares);
-    HWY_DYNAMIC_DISPATCH(Describe)(space, longest_row, indices, squares, *this);
+    space.Place(vectors, indices, Side::kQuery, point(begin), squares, rough);
+    HWY_DYNAMIC_DISPATCH(Describe)(space, longest_row, rough, indices, squares, *this);
     if (encode) HWY_DYNAMIC_DISPATCH(EncodeSome)(space, indices, *this);
   });
 }

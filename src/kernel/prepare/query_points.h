@@ -58,7 +58,9 @@ struct alignas(64) QueryPrefixes {
 };
 
 struct QueryPoints {
-  QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool);
+  // `rough` ones are rotated in half the time, and drift further.
+  QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool,
+              bool rough = false);
 
   // Gives some queries the codes and prefixes that a Scanner needs, unless they have them. With `encode`, all
   // have them from the start.

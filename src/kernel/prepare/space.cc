@@ -40,7 +40,7 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
 
   // docs/kernel.md derives these.
   const auto dims = static_cast<float>(stride_);
-  relative_drift_ = rotates() ? (dims + 8) * std::sqrt(dims) * 0x1.1p-24F : 0x1p-23F;
+  relative_drift_ = rotates() ? (dims + 2 * std::sqrt(dims) + 8) * 0x1.1p-24F : 0x1p-23F;
   if (sieves_) relative_drift_ = 40 * 0x1p-24F;
   absolute_drift_ = metric == Metric::kCosine ? 0x1p-40F : 0x1p-60F;
   rounding_ = (dims / 4 + 32) * 0x1p-23F;
@@ -56,7 +56,9 @@ bool Space::IsOfOneKindWith(const Space& other) const {
 
 uint64_t Space::BytesToHold(uint64_t rows, uint32_t dims) {
   const uint64_t stride = StrideOf(dims);
-  return stride * sizeof(double) + (Preparation::CanRotate(rows, dims) ? stride * stride * sizeof(float) : 0);
+  const uint64_t rotations =
+      stride * stride * sizeof(float) + ShortRotation::SizeFor(stride) * sizeof(int16_t);
+  return stride * sizeof(double) + (Preparation::CanRotate(rows, dims) ? rotations : 0);
 }
 
 uint64_t Space::BytesToFit(uint64_t rows, uint32_t dims) {
@@ -116,13 +118,31 @@ double Space::Factor(Side side, double norm) const {
   return norm > 0 ? typical_length_ / norm : 0;
 }
 
-void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
-                  double* squares) const {
+void Space::PlaceUnrotated(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
+                           double* squares) const {
   const bool normalize =
       side == Side::kQuery ? metric_ != Metric::kL2 : side == Side::kBase && metric_ == Metric::kCosine;
   Narrow(vectors, rows, {normalize, Factor(side, 1), (side == Side::kQuery ? query_origin_ : origin_).data()},
          points, stride_, squares);
-  if (rotates()) Rotate(basis_->rotation.data(), stride_, points, rows.size());
+}
+
+float Space::RotateAround(float* centre, float* points, size_t count) const {
+  if (!rotates()) return 0;
+  const Array<float> anchor(stride_);
+  std::copy_n(centre, stride_, anchor.data());
+  Rotate(basis_->rotation.data(), stride_, centre, 1);
+  return RoughDrift(basis_->short_rotation.Apply(vnni_, stride_, anchor.data(), centre, points, count));
+}
+
+void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
+                  double* squares, bool rough) const {
+  PlaceUnrotated(vectors, rows, side, points, squares);
+  if (rotates() && rough) {
+    const Array<float> zero(stride_);
+    std::fill_n(zero.data(), stride_, 0.0F);
+    basis_->short_rotation.Apply(vnni_, stride_, zero.data(), zero.data(), points, rows.size());
+  }
+  if (rotates() && !rough) Rotate(basis_->rotation.data(), stride_, points, rows.size());
   if (sieves_) Scramble(stride_, points, rows.size());
 }
 

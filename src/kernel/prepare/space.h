@@ -49,7 +49,12 @@ class Space {
 
   // Writes the points of some rows, and their SumOfSquares() where the metric divides by it (else 1).
   void Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
-             double* squares) const;
+             double* squares, bool rough = false) const;
+  // Place() in two steps, for rows that lie near each other. The second is given a place in their midst,
+  // which it rotates too, and returns the RoughDrift() of the farthest.
+  void PlaceUnrotated(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
+                      double* squares) const;
+  float RotateAround(float* centre, float* points, size_t count) const;
 
   // The value of a merit for a query with this norm, the root of that sum, rounded down.
   float ValueOf(double merit, double query_norm, double lift) const;
@@ -65,6 +70,8 @@ class Space {
 
   // How far rounding can have moved a point of this length.
   float Drift(float length) const { return relative_drift_ * length + absolute_drift_; }
+  // How much further a rough rotation can have moved a point that is this far from its centre, or from 0.
+  float RoughDrift(float length) const { return basis_->short_rotation.drift * length; }
   // Bounds the error of the filter's float32 sums, relative to the sizes of their terms.
   float rounding() const { return rounding_; }
   // Bounds the part of the float64 score's own error, as a value, that `rounding` does not.

@@ -56,6 +56,13 @@ bool MayGroup(const PreparedShard& shard, const Search& search) {
           Pays("grouping", search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= fewest_rows));
 }
 
+// A search for any row at all seldom finds one, so placing its queries is much of its work.
+bool PlacesRoughly(const PreparedShard& shard, const Search& search) {
+  const bool rough = shard.space.rotates() && Pays("rough points", search.stops_at_first);
+  NoteShortcut("rough points", rough);
+  return rough;
+}
+
 class Finder {
  public:
   Finder(const PreparedShard& shard, const Search& search, bool grouped, HitRoom room, Pool& pool)
@@ -67,7 +74,7 @@ class Finder {
         probed_(!search.probes.offsets.empty()),
         grouped_(grouped),
         memo_(search.memo != nullptr ? *search.memo : own_memo_),
-        queries_(memo_.PointsOf(search.queries, shard, !grouped_, pool)),
+        queries_(memo_.PointsOf(search.queries, shard, !grouped_, PlacesRoughly(shard, search), pool)),
         top_k_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 

@@ -4,10 +4,11 @@
 
 namespace nearjoin::kernel {
 
-QueryPoints& QueryMemo::PointsOf(const Matrix& queries, const PreparedShard& shard, bool encode, Pool& pool) {
+QueryPoints& QueryMemo::PointsOf(const Matrix& queries, const PreparedShard& shard, bool encode, bool rough,
+                                 Pool& pool) {
   if (points_ && space_ && space_ == shard.common_space && !encode) return *points_;
   *this = {};
-  QueryPoints& points = points_.emplace(queries, shard.space, shard.packed.longest, encode, pool);
+  QueryPoints& points = points_.emplace(queries, shard.space, shard.packed.longest, encode, pool, rough);
   // Under l2, a lift depends on the shard's rows.
   const auto is_lifted = [](const QueryFacts& query) { return query.lift != 0; };
   if (shard.space.metric() != Metric::kL2 ||

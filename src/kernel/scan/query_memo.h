@@ -13,7 +13,8 @@ namespace nearjoin::kernel {
 class QueryMemo {
  public:
   // As QueryPoints takes them.
-  QueryPoints& PointsOf(const Matrix& queries, const PreparedShard& shard, bool encode, Pool& pool);
+  QueryPoints& PointsOf(const Matrix& queries, const PreparedShard& shard, bool encode, bool rough,
+                        Pool& pool);
   // Of the latest points.
   const QueryGroups& GroupsOf(const std::vector<uint32_t>& members, const Space& space, Pool& pool);
 

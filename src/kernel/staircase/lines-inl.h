@@ -55,7 +55,7 @@ HWY_INLINE Line DrawLine(const Space& space, const QueryGroup& group, const floa
   const float rounding = 2 * space.rounding();
   const float radii = group.radius + band.radius;
   const float residuals = group.residual + band.residual;
-  const float drift = space.Drift(group.length) + cell.drift;
+  const float drift = group.drift + cell.drift;
   const float size = (dot ? group.centre_length + cell.centre_length : distance) + radii + residuals + drift;
   const float slack = (drift + rounding * size) * size + rounding * cell.bias_size + group.score_error;
   const float line_error = code.reach * residuals + code.residual * radii;

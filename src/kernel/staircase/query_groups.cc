@@ -56,6 +56,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
     group.radius = std::max(group.radius, Length(squares));
     group.scale = std::max(group.scale, ScaleFor(space, offset.data(), Length(squares), RowCodes(space)));
     group.length = std::max(group.length, queries.facts[members[i]].length);
+    group.drift = std::max(group.drift, queries.facts[members[i]].drift);
     group.score_error = std::max(group.score_error, queries.facts[members[i]].score_error);
   }
   for (size_t i = 0; i < group.size; ++i) {

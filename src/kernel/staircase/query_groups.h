@@ -31,6 +31,7 @@ struct QueryGroup {
   float residual = 0;
   float shrinkage = 0;
   float length = 0;
+  float drift = 0;
   float score_error = 0;
   float mean_tails[kMostRungs] = {};
 };

@@ -79,12 +79,13 @@ class Suspects {
 
  private:
   static constexpr size_t kMostPassed = 6144;
+  static constexpr uint32_t kNoPair = UINT32_MAX;
 
   HWY_NOINLINE void OfferPassed(const QueryGroup& group, float* floors) {
     const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
     const size_t passed = std::exchange(passed_count_, 0);
     hwy::VQSort(passed_, passed, hwy::SortAscending());
-    passed_[passed] = UINT32_MAX;
+    passed_[passed] = kNoPair;
     size_t runs = 0;
     for (size_t i = 0; i < passed; ++i) {
       run_ends_[runs] = i + 1;
@@ -125,7 +126,6 @@ class Suspects {
     const int8_t* codes = groups_.code(group.first_berth);
     const size_t total = count;
     std::fill_n(pairs_ + total, 3, pairs_[0]);
-    size_t passed = 0;
     for (size_t first = 0; first < total; first += 4) {
       const int8_t* queries[4];
       const uint8_t* rows[4];
@@ -143,9 +143,17 @@ class Suspects {
       const auto products = hn::ConvertTo(d, hn::Sub(FourProducts(rows, queries), hn::Load(di, starts)));
       const auto bounds =
           hn::MulAdd(products, hn::Set(d, group.scale * band_.scale), hn::Set(d, steps_.line->shared));
-      const auto keep = hn::And(hn::Ge(bounds, hn::Load(d, needs)), hn::FirstN(d, total - first));
-      hn::StoreU(hn::Compress(hn::LoadU(du, pairs_ + first), hn::RebindMask(du, keep)), du, pairs_ + passed);
-      passed += hn::CountTrue(d, keep);
+      const auto keep = hn::RebindMask(du, hn::Ge(bounds, hn::Load(d, needs)));
+      hn::StoreU(hn::IfThenElse(keep, hn::LoadU(du, pairs_ + first), hn::Set(du, kNoPair)), du,
+                 pairs_ + first);
+    }
+    // A store whose place depends on a product would hold up the loads of the next.
+    size_t passed = 0;
+    for (size_t first = 0; first < total; first += kLanes) {
+      const auto pairs = hn::LoadU(Places(), pairs_ + first);
+      const auto keep = hn::MaskedNe(hn::FirstN(Places(), total - first), pairs, hn::Set(Places(), kNoPair));
+      hn::StoreU(hn::Compress(pairs, keep), Places(), pairs_ + passed);
+      passed += hn::CountTrue(Places(), keep);
     }
     return passed;
   }
@@ -198,19 +206,19 @@ class Suspects {
     const auto zero_point = hn::Set(Ints(), ZeroPoint(space_));
 
     Estimates found = found_list_.View(0);
-    for (const uint32_t pair : pairs) {
-      const uint32_t berth = pair & kBerthMask;
+    for (size_t i = 0; i < pairs.size(); ++i) {
+      const uint32_t berth = pairs[i] & kBerthMask;
       const uint8_t* code = band_.code(berth);
       const float product = SumOver(stride_, [&](size_t dim, auto sums) HWY_ATTR {
         const auto codes = hn::Sub(hn::PromoteTo(Ints(), hn::Load(d8, code + dim)), zero_point);
         return hn::MulAdd(hn::ConvertTo(d, codes), hn::Load(d, offset + dim), sums);
       });
-      const float upper = product * band_.scale + (band_.biases[berth] + shift);
-      found.uppers[found.size] = upper;
-      found.lows[found.size] = upper - gap;
-      found.rows[found.size] = band_.row_of_berth[berth];
-      found.size += upper >= floor;
+      found.uppers[i] = product * band_.scale + (band_.biases[berth] + shift);
+      found.lows[i] = found.uppers[i] - gap;
+      found.rows[i] = band_.row_of_berth[berth];
     }
+    found.size = pairs.size();
+    DropBelow(floor, found);
     if (found.size > 0) collector_.Offer(query, found);
   }
 
