@@ -2,7 +2,7 @@
 //
 // Both tables are generated in full and sorted into lists as a job sorts them, but only a few stripes and
 // blocks are kept. Each block gets its floors from the rows around it, and then meets the kept stripes
-// as a parcel meets those of one holder.
+// as parcels meet those of their holders.
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -44,6 +44,7 @@ struct Options {
   uint32_t block_rows = 0;
   uint32_t kept_stripes = 8;
   uint32_t kept_blocks = 32;
+  uint32_t held_stripes = 9;
   uint64_t home_rows = 500'000;
   size_t threads = 1;
   int repeats = 1;
@@ -137,12 +138,12 @@ class ShareRun {
     });
     at_home = std::reduce(seconds.begin(), seconds.end()) / count;
 
-    kernel::CommonSpaces spaces;
+    std::vector<kernel::CommonSpaces> spaces(DivideUp(stripes_.size(), options_.held_stripes));
     std::vector<std::optional<Shard>> shards(stripes_.size());
     std::vector<double> building(stripes_.size());
     OnWorkers(shards.size(), [&](size_t stripe, Pool& pool) {
       ShardInput input = InputOf(stripes_[stripe]);
-      input.common_spaces = &spaces;
+      input.common_spaces = &spaces[stripe / options_.held_stripes];
       building[stripe] = CoreSeconds(pool, [&] { shards[stripe].emplace(input, pool); });
     });
     std::cout << std::format("building a stripe: {:.2f} core-seconds\n",
@@ -155,6 +156,7 @@ class ShareRun {
         Search search = search_of(block);
         search.memo = &memo;
         for (size_t stripe = 0; stripe < shards.size(); ++stripe) {
+          if (stripe % options_.held_stripes == 0) memo = {};
           const size_t tile = block * shards.size() + stripe;
           tiles[tile] =
               CoreSeconds(pool, [&] { hits[tile] = shards[stripe]->Find(search, pool).rows.size(); }) /
@@ -346,6 +348,8 @@ int main(int argc, char** argv) {
   app.add_option("--stripes", options.stripes, "0 leaves it to the planner");
   app.add_option("--block-rows", options.block_rows, "0 leaves it to the planner");
   app.add_option("--kept-stripes", options.kept_stripes)->check(CLI::PositiveNumber);
+  app.add_option("--held-stripes", options.held_stripes, "So many kept ones share a holder")
+      ->check(CLI::PositiveNumber);
   app.add_option("--kept-blocks", options.kept_blocks)->check(CLI::PositiveNumber);
   app.add_option("--home-rows", options.home_rows, "The most that a block's own lists are widened to")
       ->transform(Count());
