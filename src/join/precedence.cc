@@ -2,20 +2,22 @@
 
 #include <format>
 
+#include "base/arithmetic.h"
 #include "base/choices.h"
 #include "table/file/types.h"
 
 namespace nearjoin {
 namespace {
 
-std::shared_ptr<arrow::Array> OrderKeys(const JobSpec& spec, const Batch& preferred,
+std::shared_ptr<arrow::Array> OrderKeys(const JobSpec& spec, const Columns& columns,
+                                        const std::vector<Batch>& rows,
                                         const std::shared_ptr<arrow::Array>& ids) {
   if (spec.dedup().prefer().empty()) return ids;
   std::vector<SortKey> keys;
-  for (int column = 0; const Dedup::Preference& preference : spec.dedup().prefer())
-    keys.push_back({preferred->column(column++), preference.descending()});
-  keys.push_back({ids});
-  return InOneColumn(keys);
+  for (int column = columns.of_condition.first; const Dedup::Preference& preference : spec.dedup().prefer())
+    keys.push_back({column++, preference.descending()});
+  keys.push_back({Rows::kId});
+  return InOneColumn(rows, keys);
 }
 
 }  // namespace
@@ -29,9 +31,10 @@ void RequireOrder(const arrow::Field& column) {
       "name numbers, text, bytes, booleans, dates or times; a field of a struct is written a.b");
 }
 
-Precedence::Precedence(const JobSpec& spec, const Batch& preferred, const std::shared_ptr<arrow::Array>& ids,
-                       std::span<const KeyNumbers> differ_keys, ShardInput& input, Pool& pool)
-    : order_(OrderKeys(spec, preferred, ids)),
+Precedence::Precedence(const JobSpec& spec, const std::vector<Batch>& rows,
+                       const std::shared_ptr<arrow::Array>& ids, std::span<const KeyNumbers> differ_keys,
+                       ShardInput& input, Pool& pool)
+    : order_(OrderKeys(spec, Columns::OfBase(spec), rows, ids)),
       differ_keys_(differ_keys),
       copies_(input, order_.ranks(), differ_keys, pool) {
   input.ranks = {copies_.earliest_ranks()};
@@ -43,9 +46,14 @@ Hits Precedence::FindEarlier(const JobSpec& spec, const Shard& shard, const Batc
   const Columns columns = Columns::OfTile(spec);
   std::vector<RankRange> earlier;
   earlier.reserve(queries->num_rows());
-  for (const SortedColumn::Borders& borders :
-       order_.Locate(OrderKeys(spec, columns.of_condition.Of(queries), queries->column(Rows::kId))))
-    earlier.push_back({0, borders[table::kEqual]});
+  // Their keys are a copy, which may be long.
+  const auto step = static_cast<int64_t>(
+      SizeOf("queries in order at once", 7, 1 + kMiB * queries->num_rows() / (BytesToCopy(queries) + 1)));
+  for (int64_t first = 0; first < queries->num_rows(); first += step) {
+    const Batch some = queries->Slice(first, step);
+    for (const auto& borders : order_.Locate(OrderKeys(spec, columns, {some}, some->column(Rows::kId))))
+      earlier.push_back({0, borders[table::kEqual]});
+  }
   const PairTest test{PairTest::kRank};
   search.condition = {&test, {earlier.data(), 1}};
   if (copies_.empty()) return shard.Find(search, pool);

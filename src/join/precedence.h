@@ -15,9 +15,9 @@ void RequireOrder(const arrow::Field& column);
 
 class Precedence {
  public:
-  // `preferred` has the columns of --prefer. It adds the ranks and the hidden rows to `input`, which must
-  // have its lists already. `differ_keys` outlive it.
-  Precedence(const JobSpec& spec, const Batch& preferred, const std::shared_ptr<arrow::Array>& ids,
+  // `ids` are those of all `rows`, which have Columns::OfBase. It adds the ranks and the hidden rows to
+  // `input`, which must have its lists already. `differ_keys` outlive it.
+  Precedence(const JobSpec& spec, const std::vector<Batch>& rows, const std::shared_ptr<arrow::Array>& ids,
              std::span<const KeyNumbers> differ_keys, ShardInput& input, Pool& pool);
 
   // The shard is made from that input. `queries` have Columns::OfTile.

@@ -85,7 +85,8 @@ void SortByKey(std::span<hwy::K64V64> rows, const auto& key_at, size_t offset = 
 }
 
 void AppendInOrder(uint64_t word, std::string& bytes) {
-  for (int shift = 56; shift >= 0; shift -= 8) bytes.push_back(static_cast<char>(word >> shift));
+  word = __builtin_bswap64(word);
+  bytes.append(reinterpret_cast<const char*>(&word), sizeof word);
 }
 
 void AppendInOrder(const arrow::Decimal256& decimal, std::string& bytes) {
@@ -94,36 +95,47 @@ void AppendInOrder(const arrow::Decimal256& decimal, std::string& bytes) {
   for (const uint64_t word : words | std::views::reverse) AppendInOrder(word, bytes);
 }
 
-// Two zeros end it, and so come before anything that could follow.
+// Each word is followed by how many of its bytes count, or by one more if the text goes on.
 void AppendInOrder(std::string_view text, std::string& bytes) {
-  for (const char letter : text) {
-    bytes.push_back(letter);
-    if (letter == 0) bytes.push_back(1);
+  for (size_t offset = 0; offset == 0 || offset < text.size(); offset += sizeof(uint64_t)) {
+    AppendInOrder(WordOf(text, offset), bytes);
+    bytes.push_back(static_cast<char>(std::min(text.size() - offset, sizeof(uint64_t) + 1)));
   }
-  bytes.append(2, 0);
+}
+
+// Calls take(bytes) for each row.
+void ForEachInOrder(const std::vector<Batch>& batches, const std::vector<SortKey>& keys, const auto& take) {
+  enum Mark : char { kValue, kNan, kNull };
+  std::string bytes;
+  for (const Batch& batch : batches) {
+    arrow::ArrayVector columns;
+    for (const SortKey& key : keys) columns.push_back(Widened(batch->column(key.column)));
+    for (int64_t row = 0; row < batch->num_rows(); ++row, bytes.clear()) {
+      for (size_t column = 0; column < columns.size(); ++column) {
+        WithKeys(*columns[column], [&](const auto& key_at) {
+          const bool is_null = columns[column]->IsNull(row);
+          const auto key = is_null ? std::nullopt : key_at(row);
+          bytes.push_back(key ? kValue : is_null ? kNull : kNan);
+          size_t next = bytes.size();
+          if (key) AppendInOrder(*key, bytes);
+          for (; keys[column].is_descending && next < bytes.size(); ++next)
+            bytes[next] = static_cast<char>(~bytes[next]);
+        });
+      }
+      take(bytes);
+    }
+  }
 }
 
 }  // namespace
 
-ArrayPtr InOneColumn(const std::vector<SortKey>& keys) {
-  enum Mark : char { kValue, kNan, kNull };
-  arrow::ArrayVector columns;
-  for (const SortKey& key : keys) columns.push_back(Widened(key.column));
+ArrayPtr InOneColumn(const std::vector<Batch>& batches, const std::vector<SortKey>& keys) {
+  // A buffer that grew would take up to three times its size.
+  int64_t size = 0;
+  ForEachInOrder(batches, keys, [&](const std::string& bytes) { size += std::ssize(bytes); });
   arrow::LargeBinaryBuilder all;
-  std::string bytes;
-  for (int64_t row = 0; row < columns.front()->length(); ++row, bytes.clear()) {
-    for (size_t column = 0; column < columns.size(); ++column) {
-      WithKeys(*columns[column], [&](const auto& key_at) {
-        const bool is_null = columns[column]->IsNull(row);
-        const auto key = is_null ? std::nullopt : key_at(row);
-        bytes.push_back(key ? kValue : is_null ? kNull : kNan);
-        size_t next = bytes.size();
-        if (key) AppendInOrder(*key, bytes);
-        for (; keys[column].is_descending && next < bytes.size(); ++next) bytes[next] = ~bytes[next];
-      });
-    }
-    Check(all.Append(bytes));
-  }
+  Check(all.ReserveData(size));
+  ForEachInOrder(batches, keys, [&](const std::string& bytes) { Check(all.Append(bytes)); });
   return Unwrap(all.Finish());
 }
 

@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "exchange/batches.h"
 #include "table/filter/pair_clauses.h"
 
 namespace nearjoin {
@@ -40,11 +41,12 @@ class SortedColumn {
 };
 
 struct SortKey {
-  std::shared_ptr<arrow::Array> column;
+  int column = 0;
   bool is_descending = false;
 };
 
 // Bytes for each row that sort as the columns do, one after another. NaN and then null come last either way.
-std::shared_ptr<arrow::Array> InOneColumn(const std::vector<SortKey>& keys);
+std::shared_ptr<arrow::Array> InOneColumn(const std::vector<Batch>& batches,
+                                          const std::vector<SortKey>& keys);
 
 }  // namespace nearjoin

@@ -206,8 +206,8 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.rank_lists = condition_->rank_lists();
   }
   if (plan.spec().has_dedup()) {
-    precedence_ = std::make_shared<Precedence>(plan.spec(), OfAll(loaded, columns_.of_condition, pool),
-                                               labels_->column(kIdLabel), differ_keys_, input, pool);
+    precedence_ = std::make_shared<Precedence>(plan.spec(), loaded, labels_->column(kIdLabel), differ_keys_,
+                                               input, pool);
   }
   if (columns_.group_keys.count > 0)
     input.group_of_row = groups_.emplace(loaded, columns_.group_keys, pool).of_rows();

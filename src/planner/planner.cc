@@ -55,8 +55,11 @@ void RequireFewTasks(const Plan& plan, uint64_t tasks) {
 
 // A term with arithmetic takes no more than a column of ranks. A list takes three, and one for each element.
 uint64_t RankedColumns(const JobSpec& spec, double base_attribute_bytes) {
-  // A column of --prefer also takes a place in each row's key, and the groups of copies take two more.
-  if (spec.has_dedup()) return 2 + spec.dedup().prefer_size();
+  // Each column of --prefer has a place in a row's key, where texts grow by an eighth. The order and the
+  // groups of copies take two more.
+  constexpr uint64_t kTextBytesPerColumn = 320;
+  if (spec.has_dedup())
+    return 2 + spec.dedup().prefer_size() + static_cast<uint64_t>(base_attribute_bytes) / kTextBytesPerColumn;
   if (spec.where().empty()) return 0;
   const auto parsed = table::ParsePairFilter(spec.where());
   const auto most_elements = static_cast<size_t>(base_attribute_bytes) / sizeof(int64_t);

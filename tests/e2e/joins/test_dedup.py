@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from harness import INPUT, USAGE, WRONG_RESULT
+from harness import INPUT, USAGE, WRONG_RESULT, run_measured
 from oracle import brute_force_dedup, make_table, read_rows, read_table
 
 ROWS = 500
@@ -90,7 +90,9 @@ ORDERED = {
     "uint64": pa.array([0, 1, 2**63, 2**64 - 1, None], pa.uint64()),
     "booleans": pa.array([True, False, None]),
     "decimals": pa.array([Decimal("-10.5"), Decimal("-0.1"), Decimal("2.0"), Decimal(10**30), None]),
-    "text": pa.array(["", "a", "a\0", "a\0\0", "a\1", "ab", "é", None]),
+    "text": pa.array(
+        ["", "a", "a\0", "a\0\0", "a\1", "ab", "é", "a" * 8, "a" * 8 + "\0", "a" * 9, "a" * 16, None]
+    ),
     "dictionary": pa.array(["z", "m", "a", None]).dictionary_encode(),
     "bytes": pa.array([b"\0\xff", b"\xff\0", b"\1\1", None], pa.binary(2)),
     "dates": pa.array([datetime.date(1960, 1, 1), datetime.date(2027, 1, 5), None]),
@@ -320,3 +322,14 @@ def test_a_row_meets_a_group_of_copies_as_one(dedup):
     dropped = [row for row in dedup(make_table(vectors), *probing) if not row[1]]
     assert dropped == [(row, False, row + 2, 1) for row in range(0, rows - 2, 2)]
     assert dedup.report["pairs"] <= usual_pairs
+
+
+def test_a_long_preferred_column_fits_in_the_memory(nearjoin, tmp_path):
+    rng = np.random.default_rng(8)
+    padded = [str(number).encode().ljust(1000, b"\0") for number in rng.permutation(100_000)]
+    table = make_table(rng.normal(size=(len(padded), 8)).astype(np.float32), name=padded)
+    pq.write_table(table, tmp_path / "table.parquet", row_group_size=2000)
+    words = ["dedup", "--table", tmp_path / "table.parquet", "--out", tmp_path / "out", "--min-score", 0.99]
+    sizes = ["--memory", "600M", "--threads", 1, "--scratch-size", "2G"]
+    report, peak = run_measured(nearjoin, *words, "--prefer", "name", *sizes)
+    assert report["result_rows"] == len(padded) and peak <= 600
