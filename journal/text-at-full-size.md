@@ -82,6 +82,30 @@ So a query goes to about 50 holders and 70 stripes. A worker would ship about 9 
 
 A home has a smaller share of the neighbours among 3,600 stripes than among 24, so higher floors should gain more there. Clustered data returns too few rows to merge, and sends none.
 
+## Against 0.3.0
+
+`5f79d8c` and `ba679d99` ran in turn, three times each, on an EPYC that ran only these joins, seven at a time. [The manual](../docs/performance.md#real-and-generated-data) has the large ones, whose targets of 1.25x and 1.5x are **missed**.
+Only one is met: text in one process takes 1.58x less than the old program with `--lists 430`, 342 core-seconds against 542 (495 to 550), at a recall of 0.958 against 0.963.
+The real sets' figures pool two seeds. The recalls are from the same commits on the Xeon, since my check failed on the other machine, so `patches` and the sets below have none.
+The slice's recall fell by 0.008 and its pairs by 9%, so a few percent of its gain come from that. The other recalls did not fall by over 0.001.
+
+| Core-seconds on four threads | APPROX: old | New | EXACT: old | New |
+|---|---|---|---|---|
+| `isotropic`, which runs exactly | 75, 68, 67 | 72, 73, 66 | 63, 62, 62 | 68, 60, 57 |
+| `words` | 14.0, 13.8, 16.2 | 13.0, 14.1, 11.6 | 51, 55, 47 | 44, 43, 47 |
+| `sentences` | 8.1, 7.8, 7.4 | 6.1, 6.8, 6.7 | 52, 56, 51 | 52, 54, 52 |
+| `tallyway256` | 11.1, 10.9, 9.3 | 11.6, 11.3, 9.5 | 46, 37, 37 | 41, 38, 37 |
+| `tallyway64` | 23.8, 22.9, 22.9 | 24.9, 25.7, 22.5 | 122, 118, 111 | 118, 109, 102 |
+
+Two medians are over 5% slower. That of `isotropic` lies within the old range. **That of `tallyway64` was real:** below 128 dims lists are weighed in 16 bits, so seeking cost about 0.8 s more than a descent, and saved 0.4 s of pairs.
+Such rows now descend unless there are 16M of them, a size that was not timed. Side by side on the Xeon, 320k x 4M x 64 took 12.4, 10.7 and 10.7 core-seconds against the old 11.0, 9.7 and 9.6. It now takes 10.5, 9.5 and 10.1 against 10.4, 9.5 and 10.1.
+
+## Growth
+
+With a query for each 12 rows of text, a query takes 180 core-µs among 1.2M rows and 342 among 12M (**measured**). For 120M, [counts](approx-zones.md#where-the-pairs-go) give 3.1 times the pairs and 1.9 times the probes.
+Assigning and routing should take 2.5 times as long, between their times for 3,273 lists and for 127,808. I assume that suspects grow as the root of the pairs, and all else by a tenth or a fifth.
+With the shares of the profile above, that **projects** 1.9 times the cost, or about 660 µs. It leaves out the shipping, which 120M rows would need.
+
 ## What failed
 
 | Try | Result |

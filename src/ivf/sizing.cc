@@ -51,7 +51,7 @@ uint32_t ListsToSeek(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32
   constexpr double kTrainList = 3.5e6;
   // A larger base has a larger fleet, all of which waits for the training and the broadcast.
   constexpr double kRowsPerWaitingCore = 6e6;
-  // Every worker keeps every centroid, in about 12 bytes a value: 400 MB for 1.5 billion rows of 256 dims.
+  // Every worker keeps every centroid, in about 9 bytes a value: 300 MB for 1.5 billion rows of 256 dims.
   const auto rows = static_cast<double>(base_rows);
   const double most = std::min<double>(kMostLists, 3.3 * std::sqrt(rows * 256 / std::max(dims, 256U)));
   const auto cost_of = [&](double count) {
@@ -63,6 +63,13 @@ uint32_t ListsToSeek(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32
   while (best + 1 < most && cost_of(1.25 * best) < cost_of(best))
     best = std::min(std::ceil(1.25 * best), most);
   return best;
+}
+
+// Short vectors are weighed in 16 bits, and their pairs are cheap. See journal/text-at-full-size.md.
+bool SeekingPays(uint64_t base_rows, uint32_t dims) {
+  constexpr uint32_t kFewestDims = 128;
+  constexpr uint64_t kManyRows = 16'000'000;
+  return dims >= kFewestDims || PaysInMethod("seeking", base_rows >= kManyRows);
 }
 
 bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t lists, double rivals) {

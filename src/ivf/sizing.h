@@ -18,6 +18,9 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows);
 // The quickest number from `lists` up, once a glance has shown about how many of so many a query `probes`.
 uint32_t ListsToSeek(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t lists, double probes);
 
+// Whether rows repay seeking their lists, in place of a descent.
+bool SeekingPays(uint64_t base_rows, uint32_t dims);
+
 // Signs tell too little about shorter vectors, which are also quick to multiply.
 inline constexpr uint32_t kFewestSievedDims = 192;
 

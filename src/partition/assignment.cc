@@ -117,7 +117,8 @@ bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rival
 
 // An index's rows have descended. Only a descent parts rows that the lattice cannot, as --nprobe needs.
 bool Seeks(const Plan& plan) {
-  return plan.has_approx() && !plan.approx().has_index() && Supports(Shortcut::kSieve, plan.spec());
+  return plan.has_approx() && !plan.approx().has_index() && Supports(Shortcut::kSieve, plan.spec()) &&
+         ivf::SeekingPays(ExpectedMatches(plan.base()), plan.base().dims());
 }
 
 bool HasTightThreshold(const Plan& plan, const Lists& lists) {
