@@ -78,17 +78,24 @@ def _index_flaws(_recipe: Recipe, _queries: pa.Table, base: pa.Table, result: pa
         yield "the index does not hold each base row once"
 
 
-def _dedup_flaws(recipe: Recipe, table: pa.Table, _base: pa.Table, result: pa.Table) -> Iterator[str]:
+def dedup_flaws(recipe: Recipe, table: pa.Table, _base: pa.Table, result: pa.Table) -> Iterator[str]:
     """Under --approx a row may be kept, or be dropped for a worse match, unless its best is a copy."""
     vectors = dict(zip(table["id"].to_pylist(), table["vector"].to_pylist(), strict=True))
     found = {row[0]: row for row in storage.sorted_rows(result)}
     if result.num_rows != table.num_rows or found.keys() != vectors.keys():
         yield "the result does not have each row once"
         return
+    positions = {own: position for position, own in enumerate(vectors)}
+
+    def is_sound(row: Values) -> bool:
+        """It is what the row would get in a table of itself and its `duplicate_of`."""
+        pair = table.take(sorted({positions[own] for own in (row[0], row[2]) if own in positions}))
+        return repr(row) in map(repr, brute_force_dedup(pair, **recipe.oracle))
+
     for true_row in brute_force_dedup(table, first=QUERIES, **recipe.oracle):
         row = found[true_row[0]]
         may_differ = recipe.method == "approx" and not true_row[1] and vectors[row[0]] != vectors[true_row[2]]
-        if repr(row) != repr(true_row) and not may_differ:
+        if repr(row) != repr(true_row) and not (may_differ and is_sound(row)):
             yield f"{row}, and brute force has {true_row}"
 
 
@@ -104,7 +111,7 @@ def make_references(nearjoin: Nearjoin, tables: Tables, recipes: dict[str, Recip
                 storage.allow_deletion_vectors(out)
             report = nearjoin.json(*recipe.with_index(index).arguments(out), "--threads", 1)
             result = storage.rows_of(storage.open_table(out))
-            find_flaws = _dedup_flaws if recipe.command == "dedup" else FIND_FLAWS[recipe.method]
+            find_flaws = dedup_flaws if recipe.command == "dedup" else FIND_FLAWS[recipe.method]
             flaws = list(find_flaws(recipe, *tables.of(recipe), result))
             # Only --approx leaves the program a choice: it joins exactly where that is quicker.
             if recipe.method != "approx" and report["method"] != recipe.method:

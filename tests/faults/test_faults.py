@@ -11,11 +11,11 @@ import pytest
 from deltalake import write_deltalake
 
 from tests.e2e.harness import REPOSITORY
-from tests.e2e.oracle import brute_force
+from tests.e2e.oracle import brute_force, brute_force_dedup, make_table
 from tests.faults import inventory, record, storage
 from tests.faults.promises import PROMISES, judge
-from tests.faults.recipes import Tables, make_recipes
-from tests.faults.references import FIND_FLAWS
+from tests.faults.recipes import Recipe, Tables, make_recipes
+from tests.faults.references import FIND_FLAWS, dedup_flaws
 
 OUT, DAYS, FILE = "s3://bucket/out", "s3://bucket/days", "s3://bucket/one.parquet"
 
@@ -243,3 +243,25 @@ def test_an_approximate_row_that_should_have_been_skipped_is_a_flaw():
     result = pa.table(list(zip(*rows, strict=True)), ["query_id", "rank", "base_id", "score"])
     excluding = replace(recipe, oracle=recipe.oracle | {"exclude": {(rows[0][0], rows[0][2])}})
     assert len(list(FIND_FLAWS["approx"](excluding, queries, tables.base, result))) == 1
+
+
+def test_an_approximate_deduplication_may_only_miss_a_match_or_take_a_worse_one():
+    table = make_table([(0.0, 0.0), (0.5, 0.0), (0.75, 0.0), (1.0, 0.0), (-9.0, 0.0), (0.0, 0.0)])
+    oracle = {"metric": "l2", "threshold": 1}
+    recipe = Recipe("approx-dedup", "dedup", "", "", ["--approx"], oracle=oracle)
+    rows = brute_force_dedup(table, **oracle)
+
+    def is_flawed(row):
+        changed = [row if row[0] == each[0] else each for each in rows]
+        result = pa.table(list(zip(*changed, strict=True)), ["id", "keep", "duplicate_of", "score"])
+        return bool(list(dedup_flaws(recipe, table, table, result)))
+
+    assert not any(map(is_flawed, [(2, False, 1, 0.25), (2, False, 0, 0.75), (2, True, None, None)]))
+    wrong = [
+        (2, False, 3, 0.25),
+        (2, False, 0, 0.5),
+        (2, False, 2, 0.0),
+        (2, False, 77, 0.5),
+        (2, True, 1, 0.25),
+    ]
+    assert all(map(is_flawed, [*wrong, (2, False, None, None), (4, False, 0, 9.0), (5, True, None, None)]))
