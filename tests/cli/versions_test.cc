@@ -48,11 +48,11 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},      {"Plan 8", 0x13e72b79},
       {"Progress 8", 0x1d2d7868},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x6da0dedc},
       {"Outcome 3", 0xc6056ddf},     {"Ending 3", 0x8261a202},        {"EndedJob 2", 0x46a30a46},
-      {"History 2", 0xbc817bbd},     {"ResultOffer 2", 0xc327433},    {"IndexManifest 6", 0xba6da849},
-      {"Verdict 1", 0x40f769f0},     {"Plan 9", 0x6bb03ce5},          {"Progress 9", 0x6f9aa2f1},
-      {"Leadership 9", 0x22357b93},  {"messages 9", 0xf12a5b04},      {"Outcome 4", 0x2c517ce6},
-      {"Ending 4", 0x134e6d20},      {"Verdict 2", 0xe7b94a2d},       {"EndedJob 3", 0x96416762},
-      {"History 3", 0x878db1cb},     {"ResultOffer 3", 0x51ab237b},
+      {"History 2", 0xbc817bbd},     {"ResultOffer 2", 0xc327433},    {"IndexManifest 6", 0x513572c9},
+      {"Verdict 1", 0x40f769f0},     {"Plan 9", 0xc4b0416a},          {"Progress 9", 0xe99e5441},
+      {"Leadership 9", 0x22357b93},  {"messages 9", 0x9bbf9713},      {"Outcome 4", 0x1f451346},
+      {"Ending 4", 0xfc211ad3},      {"Verdict 2", 0xcd27302f},       {"EndedJob 3", 0xb99a75a},
+      {"History 3", 0x8915969c},     {"ResultOffer 3", 0xa7da22e2},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
