@@ -30,6 +30,8 @@ std::optional<Amendment> SmallerBlocks(const Plan& plan, const Step& step, const
   NoteShortcut("smaller blocks");
   Amendment amendment;
   amendment.set_most_block_rows(DivideUp(rows, kSetsOfCrowded));
+  // A block's room follows its rows, and must grow instead.
+  if (layout.passes() > 1) amendment.set_likely_matches(kSetsOfCrowded * layout.usual_matches());
   amendment.set_cause(
       std::format("its blocks shrink to {} queries, since {}", amendment.most_block_rows(), error.what()));
   return amendment;

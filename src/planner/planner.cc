@@ -207,7 +207,7 @@ JobShape ShapeOf(const Plan& plan) {
       .may_spill = MaySpill(plan),
       .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec()),
       .has_threshold = HasThreshold(plan.spec()),
-      .likely_matches = plan.likely_matches(),
+      .likely_matches = std::max(plan.likely_matches(), plan.amendment().likely_matches()),
       .has_query_ids = plan.queries().has_ids() || plan.queries().files().empty(),
       .most_block_rows =
           plan.amendment().most_block_rows() > 0 ? plan.amendment().most_block_rows() : UINT32_MAX};
