@@ -40,3 +40,9 @@ The slowest took 12 s, three times as long as its like, and ended with blocks of
 1. In passes, one query that is heavy by itself shrinks all blocks, and each quartering begins the job again. A large job then has too many tasks, and fails.
 2. A block's sets run one after another, and a lost owner does them all again.
 3. The pairs of one partition, and the long values of one read, still fail the job if they pass their bounds.
+
+## The room shrank with the block
+
+A block's room for matches is its rows times the planned matches of a query, and a plan in passes has no spare memory. So an amendment that only quartered the rows quartered the room too.
+It now also plans for 16 times the matches. With 90 matches a query on four workers of 128 MiB, a job that stood at 63% after 200 s takes 6. With a hundred queries of 2,000 matches each, one went from 26 s to 6,
+and a larger one still fails, since the records of its tiny blocks do not fit. Each figure is one run on a busy machine. Only sets within passes would end that.

@@ -22,10 +22,12 @@ Each ran once, in this order, with default options and cold workers of one Zen 5
 | Again, with the first run's records | The same | Stopped at 620 | | 292 | | |
 | A quarter cut off at 625 s, and the leader killed at 639 | The same | **906** | 282 | 361 | 368 to 881 | The same |
 | Undisturbed, with the changes below | `bb87267d` | **643** | 144 | 322 | 326 to 622 | `7f21aca6153ef742` |
-OLDROW
+| 0.3.0, undisturbed | `5f79d8c` | **1,193** | 505 | 322 | 505 to 1,158, with two loads | Not taken |
 
-`verify` passed on the first: all ranks once, true scores, and a recall of 0.969 on 1,000 queries. The held-out queries gave 0.967, and 0.835 in the worst tenth, in each run that committed.
+`verify` passed on the first: all ranks once, true scores, and a recall of 0.969 on 1,000 queries. The held-out queries gave 0.967, and 0.835 in the worst tenth, in each new run that committed, and 0.963 and 0.821 for 0.3.0.
 The fourth has another rule, by a change to the calibration, and only its ranks were verified.
+
+**The new program is 1.8 times as quick as 0.3.0 here, but that flatters it.** On so few workers 0.3.0 needs two passes, and its three further loads took 434 s. On 600 it needs one.
 
 One of the store's machines was short of CPU time throughout, and its two workers often sat out. In the third run, 99% was read at 265 s, and the rest took until 361.
 
@@ -78,7 +80,7 @@ The scoring took 513 s, where the fourth run's took 296. Most of that is work: a
 | The progress stood at 96% for 100 s, and fell to 23% at the takeover | See [the time left](time-left.md) | No fleet has run it |
 
 **The early rule gained only 19 s.** It moved 85 s of work from the scoring into the reading, where only 27 s had been idle. The fourth run's plan also had chunks of a third of a file, where the first had halves,
-by a limit of 32,365 rows for files of 65,536. Its reading ended at a steady 5.9 GB/s with an eighth of the cores idle, so two reads at once of 22 MB were probably too few. The two effects were not measured apart.
+by a limit of 32,365 rows for files of 65,536. Its reading ended at a steady 5.9 GB/s with an eighth of the cores idle, so two reads at once of 22 MB may have been too few. But 0.3.0's last read came as late, so it may have been the store. These effects were not measured apart.
 
 ## What stands in the way
 

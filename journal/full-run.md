@@ -1,5 +1,7 @@
 # The full job on 600 machines
 
+These runs had the earlier data path. [The new one](full-run-on-the-new-path.md) has run on fewer machines.
+
 ## The questions
 
 No one machine holds 1.66 TB, and [a tenth of the job](large-job.md) hides whatever grows with the product of two sizes.

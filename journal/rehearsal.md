@@ -99,6 +99,8 @@ That is the likely cause, and not a proven one. With a disk to itself, on Zen 5 
 
 ## What is left, in order
 
+[The full job](full-run-on-the-new-path.md) followed up the first two, and [the prices](pricing.md) the fourth.
+
 1. **One slow reader in the quarter holds up the rule.** In both runs one worker, nearly idle, answered last, and the rule came at about 170 s, not 100. That might leave the full job no time to ship its queries.
    Only a step's `early_tasks` get second workers before its end, and the quarter's chunks are not among them.
 2. The held-out queries then fell behind, and were answered during the scoring.

@@ -112,3 +112,14 @@ def test_one_query_whose_neighbours_outgrow_the_memory_fails_the_job(nearjoin, t
     assert "the long base ids among a query's neighbours take more than" in error
     nearjoin.run(*join, "--memory", "2G")
     assert pc.all(pc.equal(pc.binary_length(read_table(tmp_path / "out")["base_id"]), 600_000)).as_py()
+
+
+def test_smaller_blocks_in_passes_have_room_for_more_matches(nearjoin, tmp_path):
+    """Each query has 300 matches, which the planner cannot foresee under a condition."""
+    queries, base = by_topic(10_000, seed=1), by_topic(300 * TOPICS, seed=2)
+    join = write_inputs(tmp_path, make_table(queries), make_table(base))
+    join += ["-k", "all", "--metric", "l2", "--max-distance", 12, "--where", "base.id >= 0"]
+    ample = nearjoin.json(*join)["result_rows"]
+    ended = nearjoin.run(*join, "--memory", "128M", "--threads", 1, "--passes", 2, "--verbose", "--json")
+    assert json.loads(ended.stdout)["result_rows"] == ample >= 300 * len(queries) * 0.99
+    assert 1 <= ended.stderr.count("begins again") <= 2
