@@ -82,8 +82,11 @@ struct JobShape {
   }
   double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
   double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }
+  // They may be far longer than the base's usual ones. A block is then done in sets, but the reader of a
+  // streamed base has those of all blocks at once.
   double excluded_id_bytes() const {
-    return std::clamp(pair_id_bytes - 8, 8.0, std::max(8.0, base_attribute_bytes));
+    return std::max(8.0,
+                    streams_base ? pair_id_bytes - 8 : std::min(pair_id_bytes - 8, base_attribute_bytes));
   }
   // The ids that go along with a query, if all pairs are for these queries.
   double exclusion_bytes() const {

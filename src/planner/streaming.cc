@@ -41,10 +41,10 @@ double AnswerBytes(const JobShape& shape) {
 
 // Every reader has a copy of the queries, but for a lone one, which has them as it read them.
 JobShape WithWindow(JobShape shape, uint64_t rows, const Fleet& fleet) {
+  shape.streams_base = true;
   shape.plan_bytes += AnswerBytes(shape) + shape.queries * (shape.exclusion_bytes() + sizeof(double)) +
                       (fleet.workers() > 1 ? shape.all_query_bytes() : 0);
   shape.base_rows = std::min(shape.base_rows, std::max(rows, shape.neighbours()));
-  shape.streams_base = true;
   return shape;
 }
 

@@ -165,6 +165,20 @@ def test_every_match_is_given_however_few_readers_share_them(
     nearjoin.run("verify", *join[1:], "--sample", 20)
 
 
+def test_a_reader_has_room_for_excluded_ids_that_are_far_longer_than_most(nearjoin, tmp_path):
+    ids = texts(np.where(np.arange(40_000) < 45, 1000, 10))
+    vectors = noise(40_000, 8)
+    pairs = np.arange(180_000)
+    seen = pa.table({"query_id": pairs // 45, "base_id": ids.take(pairs % 45)})
+    pq.write_table(seen, tmp_path / "seen.parquet", row_group_size=2000, use_dictionary=False)
+    join = write_inputs(tmp_path, make_table(vectors[:4000]), make_table(vectors, ids), row_group_size=5000)
+    join += ["-k", 1, "--exclude", tmp_path / "seen.parquet", "--stream", "base", "--block-rows", 20]
+    run_within(nearjoin, 200, *join, "--threads", 1)
+    found = read_table(tmp_path / "out").sort_by("query_id")["base_id"].to_pylist()
+    assert found[45:] == ids[45:4000].to_pylist()
+    assert all(len(each) == 10 for each in found[:45])
+
+
 def test_long_values_of_a_few_winners_fail_no_job_that_has_scratch(nearjoin, tmp_path):
     vectors, widths = noise(1_500_000, 32), np.full(1_500_000, 10)
     widths[::750] = 30_000
