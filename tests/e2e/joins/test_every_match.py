@@ -37,10 +37,15 @@ def test_a_query_gets_more_than_the_largest_k(nearjoin, cluster, tmp_path, layou
 
 @pytest.mark.parametrize("k", ["all", 2500])
 @pytest.mark.parametrize("method", [[], ["--approx", "--lists", 8, "--nprobe", 8]], ids=["exact", "approx"])
-@pytest.mark.parametrize("where", [[], UNFORESEEN], ids=["foreseen", "unforeseen"])
-def test_more_matches_than_the_memory_holds(nearjoin, tmp_path, k, method, where):
-    join = write_inputs(tmp_path, crowd(6000, 3000, seed=1), crowd(8000, 3000, seed=2), row_group_size=2000)
-    join += ["-k", k, "--min-score", 0.9, *method, *where]
+@pytest.mark.parametrize("is_foreseen", [True, False], ids=["foreseen", "unforeseen"])
+def test_more_matches_than_the_memory_holds(nearjoin, tmp_path, k, method, is_foreseen):
+    # Among so many queries, the planner's glance misses the crowded ones.
+    queries = crowd(6000 if is_foreseen else 100_000, 3000, seed=1)
+    join = write_inputs(tmp_path, queries, crowd(8000, 3000, seed=2), row_group_size=2000)
+    options = ["-k", k, "--min-score", 0.9, *method]
+    plan = nearjoin.json("explain", *join[1:5], *options, "--threads", 2, "--memory", "200M")
+    assert (plan["layout"]["usual_matches"] == 6) != is_foreseen
+    join += options
     report = json.loads(run_within(nearjoin, 200, *join, "--threads", 2, "--json").stdout)
     each = 3000 if k == "all" else k
     assert (report["result_rows"], report["queries_cut_off"]) == (3000 * each, 0 if k == "all" else 3000)
@@ -121,10 +126,11 @@ def test_verify_misses_no_match(nearjoin, tmp_path):
     nearjoin.run("verify", *options, *ALL, code=WRONG_RESULT)
 
 
-def test_a_crowded_block_in_passes_makes_the_blocks_smaller(nearjoin, tmp_path):
+@pytest.mark.parametrize("where", [[], UNFORESEEN], ids=["foreseen", "unforeseen"])
+def test_a_crowded_block_in_passes_makes_the_blocks_smaller(nearjoin, tmp_path, where):
     join = write_inputs(tmp_path, crowd(1000, 1000, seed=1), crowd(4000, 2000, seed=2), row_group_size=2000)
     join += [*ALL, "--min-score", 0.9]
-    plan = ["--passes", 2, "--threads", 1, *UNFORESEEN]
+    plan = ["--passes", 2, "--threads", 1, *where]
     report = json.loads(run_within(nearjoin, 200, *join, *plan, "--json").stdout)
     assert report["block_rows"] < 250
     assert report["result_rows"] == 2_000_000
