@@ -193,7 +193,9 @@ Bounds BoundsOf(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                                   kFewestSpareAnswerBytes, kMostSpareAnswerBytes);
   JobShape usual = shape;
   usual.k = held.k;
-  bounds.set_answer_bytes(SizeOf<uint64_t>("answers", 16 << 10, AnswerBytes(usual) + spare));
+  // All matches may be those of one block, which a merge copies.
+  const double planned = AnswerBytes(usual) / (layout.usual_matches() > 0 ? kCopiesWhileMerging : 1);
+  bounds.set_answer_bytes(SizeOf<uint64_t>("answers", 16 << 10, planned + spare));
   usual.queries = std::min<uint64_t>(shape.queries, layout.block_rows());
   const double replies = std::min(fleet.workers(), kMostRepliesPerQuery) * AnswerBytes(usual);
   bounds.set_merged_bytes(

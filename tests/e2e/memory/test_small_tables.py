@@ -165,6 +165,17 @@ def test_every_match_is_given_however_few_readers_share_them(
     nearjoin.run("verify", *join[1:], "--sample", 20)
 
 
+def test_the_matches_that_a_glance_foresees_may_all_be_one_blocks(nearjoin, tmp_path):
+    """Most queries have 15 matches, and 600 adjacent ones that the glance misses have 5,000."""
+    points = 100 * noise(1001, 4)
+    queries, base = points[np.arange(20_000) % 1000], points[np.arange(20_000) % 1000]
+    queries[12_000:12_600] = base[15_000:] = points[-1]
+    join = write_inputs(tmp_path, make_table(queries), make_table(base), row_group_size=2000)
+    join += ["-k", "all", "--metric", "l2", "--max-distance", 0.2, "--stream", "base", "--block-rows", 500]
+    report = json.loads(run_within(nearjoin, 200, *join, *NO_DISK, "--json").stdout)
+    assert report["result_rows"] == 600 * 5000 + 19_400 * 15
+
+
 def test_a_reader_has_room_for_excluded_ids_that_are_far_longer_than_most(nearjoin, tmp_path):
     ids = texts(np.where(np.arange(40_000) < 45, 1000, 10))
     vectors = noise(40_000, 8)
