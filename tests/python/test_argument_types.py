@@ -18,6 +18,7 @@ import nearjoin
 
 REQUIRED = {
     "join": {"queries": QUERIES, "base": BASE},
+    "dedup": {"table": BASE, "min_score": 0.9},
     "index": {"base": "base", "out": "out"},
     "submit": {"queries": "queries", "base": "base", "out": "out", "cluster": "./cluster.json"},
     "wait": {"job_id": "night", "cluster": "./cluster.json"},
