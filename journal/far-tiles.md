@@ -85,10 +85,28 @@ So finer codes or cheaper suspects are worth about a tenth each.
 
 Two were planted: the radii at 97%, and a pair skipped between two offers of one query. The kernel's tests failed on each.
 
+## The drift, and rotating in 16 bits
+
+A profile of 200k x 4M x 256 on 12 workers (VNNI, two copies, a loaded Xeon) gave about 33% to near tiles, 12% to far ones, 11% to rotating, 7% to k-means,
+6% to packing, under 1% to sketches, and most of the rest to moving rows. That one run gained nothing over 0.3.0: 88 core-seconds against 90.
+
+| Change, one run each on a loaded Xeon | By itself |
+|---|---|
+| The rotation's drift is bounded by partial sums: 14 times tighter at 256 dims | 1.08x on near tiles and 1.11x at home. Equal programs differed by 3 to 4% |
+| Rows are rotated as 16-bit offsets from their centre, so the error goes by the cell's radius | A stripe takes 0.57 to 0.63 s, not 0.75. Tiles lose 1%, and homes perhaps 4% |
+| Sketches are rotated in 16 bits | Rotating falls from 7.6% of a join to 6.8% |
+| Suspects are compacted after their products | From 9.5% of a join to 8.4% |
+| Failed: taking the staircase wherever it might pay | Nothing, and 8% lost at home |
+
+The first takes the **projection** from 940 to about 910 core-hours, by 8% of the near tiles.
+
+400k x 8M x 256 in 256 clusters, on 12 workers of an idle EPYC with only AVX2, took 385, 416 and 400 core-seconds, in turn with 436, 463 and 448 for 0.3.0.
+That is **1.12x, where 1.4x was wanted**, with equal rows. It has not been timed with VNNI at that size. `share_bench` at the full size, with 63 stripes and 96 blocks,
+did not end in the 330 s that it was given on those 32 cores, so its 1.7x is untested. In one process, four sets like those of `make bench` took 0.89 to 1.02 of 0.3.0's CPU time.
+
 ## What is left, in order
 
 1. **Clear a hot block by one line before shipping it.** It should save about 25 core-hours of shipping, but owners must then hear of each stripe's extent.
 2. **One space for a job, with a block coded by its owner.** Preparing is now once a parcel: about a seventh of a far tile, and 6% of the join on 12 workers.
 3. **Codes with a finer step for the weak axes**, for a tenth of near tiles and text. Every multiplying loop would need a shift.
 4. **Sizes of groups and cells that follow the number of stripes**, for up to a fifth of far tiles.
-5. **Rotating in 16 bits** would save 4% of the join on 12 workers, but doubles the drift at 256 dims, and does worse at fewer.
