@@ -65,7 +65,8 @@ void Inflow::AskKeepers() {
                            !context_.layout().exchanges_base();
     context_.troubles.Want(need_.step, needs_one ? std::optional(need_.tasks.front()) : std::nullopt);
     // A block may be leased while its queries are still being read.
-    const double longest = std::max(kTickSeconds, kPausePerTask * static_cast<double>(unmade.mapped().size()));
+    const double longest =
+        std::max(kTickSeconds, kPausePerTask * static_cast<double>(unmade.mapped().size()));
     AskAgainSoon(std::min(longest, kFirstPauseSeconds * ++pauses_));
     // Each worker waits for other products, so that a keeper's askers do not all come at once.
     const size_t workers = std::max<size_t>(context_.routes().workers().size(), 1);
@@ -73,8 +74,8 @@ void Inflow::AskKeepers() {
     const auto is_awaited = [lot, seed = Hash(context_.runtime.address())](uint32_t task) {
       return Hash(task, seed) % lot == 0;
     };
-    const size_t put_off =
-        std::erase_if(tasks_of, [&](const auto& kept) { return std::ranges::none_of(kept.second, is_awaited); });
+    const size_t put_off = std::erase_if(
+        tasks_of, [&](const auto& kept) { return std::ranges::none_of(kept.second, is_awaited); });
     NoteShortcut("lots of chunks", put_off > 0);
   }
   // Keepers that owe the fewest answers go first. Each worker has its own order, so none is asked by all at

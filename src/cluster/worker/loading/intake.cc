@@ -60,8 +60,8 @@ class Intake::Cohort {
               partition_->deal()->SelectParts([&](uint32_t stripe) { return stripes_.contains(stripe); })};
     inflow_.emplace(context_, std::move(need), std::bind_front(&Cohort::Arrive, this),
                     DivideUp(chunks_per_slot_, is_alone() ? 1 : kReadersPerSlot), [this] { AskForRoom(); });
-    const uint64_t share_of_chunk =
-        context_.layout().chunk_rows() * SampledRowBytes(context_.plan().base()) / context_.plan().fleet().workers();
+    const uint64_t share_of_chunk = context_.layout().chunk_rows() * SampledRowBytes(context_.plan().base()) /
+                                    context_.plan().fleet().workers();
     if (!is_alone()) inflow_->set_lot(std::min(kLargestLot, 1 + kWorthAQuestionBytes / (share_of_chunk + 1)));
     // A stripe that seemed too large may keep its cuts after all.
     loading_.relay.When(FindingForStripes(context_.plan()), scope_, [this] { inflow_->Allow(0); });
