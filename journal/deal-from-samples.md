@@ -91,6 +91,6 @@ The leader had 740 messages a second, and each worker asked 13,500 questions. Th
 ## What is left
 
 1. **Nothing here has run on 600 machines.** The deal still waits for the slowest range of the queries, for the loads.
-2. Each holder asks for each chunk by itself, which is 27,000 questions from and to each worker of the full job. It [now asks](full-run-on-the-new-path.md#what-stands-in-the-way) for a few at once.
+2. Each holder asks for each chunk by itself, which is 27,000 questions from and to each worker of the full job. Asking for a few at once [was tried](full-run-on-the-new-path.md#what-stands-in-the-way).
 3. Each bundle asks every reader, and ships the queries a second time unless it is on their owner.
 4. A job on kept stripes predicts its loads from the counts alone.
