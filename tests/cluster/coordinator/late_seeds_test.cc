@@ -23,7 +23,7 @@ TEST_F(LateSeeds, AHungMountIsNoticedAlthoughOthersFinishTheWorkersTasks) {
   EXPECT_EQ(RunSeed(264, nullptr, Hazard::kStoreHangs).failure, "");
 }
 
-// Expected to fail: see the README. A fix makes this test fail until it asks for no failure.
+// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeFindingLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunPinnedSeed(29256, 0x25e41ecd16a98cea).failure,
               testing::HasSubstr("a healthy core does not finish"));
