@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(nearjoin VERSION 0.3.0 LANGUAGES C CXX)
+project(nearjoin VERSION 0.4.0 LANGUAGES C CXX)
 
 option(NEARJOIN_TESTS "Build the tests and benchmarks" ON)
 set(NEARJOIN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
