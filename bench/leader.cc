@@ -209,15 +209,15 @@ class Bench {
   }
 
   void Follow(Worker& worker, const Orders& orders) {
-    has_ended_ |= orders.run_id().empty() && !worker.says.run_id().empty();
+    has_ended_ |= orders.plan_id().empty() && !worker.says.plan_id().empty();
     worker.beat_seconds = orders.heartbeat_seconds();
     worker.says.set_orders_digest(orders.digest());
-    worker.says.set_run_id(orders.run_id());
+    worker.says.set_plan_id(orders.plan_id());
     worker.says.set_routes_name(orders.routes_name());
     worker.says.set_stripes_name(plan_.stripes_name());
     std::erase_if(worker.products, [&](TaskId task) {
       const Step& step = StepAt(plan_, task.step);
-      return step.has_needed_until() && std::ranges::count(orders.findings(), step.needed_until()) > 0;
+      return step.has_needed_until() && std::ranges::count(orders.broadcasts(), step.needed_until()) > 0;
     });
     auto stripes = std::exchange(worker.stripes, {});
     for (const Holding& holding : orders.holdings()) {

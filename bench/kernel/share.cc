@@ -2,7 +2,7 @@
 //
 // Both tables are generated in full and sorted into lists as a job sorts them, but only a few stripes and
 // blocks are kept. Each block gets its floors from the rows around it, and then meets the kept stripes
-// as parcels meet those of their holders.
+// as tile batches meet those of their holders.
 
 #include <CLI/CLI.hpp>
 #include <cmath>

@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "base/arithmetic.h"
-#include "base/page_run.h"
+#include "base/page_range.h"
 #include "base/spare_copy.h"
 
 namespace nearjoin {
@@ -81,7 +81,7 @@ MemoryClaim::MemoryClaim(uint64_t bytes) : bytes_(bytes) {
   if (SpareCopy::BytesOfAll() > 0) BoundSpareCopies(NeededBytes());
   lacking_bytes_ = LackingBytes();
   if (lacking_bytes_.value_or(0) == 0) return;
-  PageRun::ReleaseIdle(std::chrono::milliseconds(0));
+  PageRange::ReleaseIdle(std::chrono::milliseconds(0));
   malloc_trim(0);
   lacking_bytes_ = LackingBytes();
 }

@@ -9,7 +9,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/page_run.h"
+#include "base/page_range.h"
 
 namespace nearjoin {
 
@@ -39,7 +39,7 @@ class SpareCopy : public std::enable_shared_from_this<SpareCopy> {
   void CutTo(uint64_t bytes);
 
   const uint64_t size_;
-  std::optional<PageRun> pages_;
+  std::optional<PageRange> pages_;
   uint64_t held_bytes_ = 0;
   uint64_t valid_bytes_ = 0;  // Fewer while it is being filled.
   uint32_t views_ = 0;

@@ -5,7 +5,7 @@
 namespace nearjoin {
 namespace {
 
-// A parent's link carries a finding once for each child, so a narrow tree is quicker than a shallow one.
+// A parent's link carries a broadcast once for each child, so a narrow tree is quicker than a shallow one.
 constexpr size_t kRelayWidth = 4;
 
 }  // namespace

@@ -37,8 +37,9 @@ inline constexpr double kWorkerOpinionSeconds = 32 * kBeatSeconds;  // Enough fo
 inline constexpr double kQueuePollSeconds = 8 * kBeatSeconds;
 inline constexpr double kWaitingAnswerSeconds = 4 * kBeatSeconds;  // Until a client hears why it waits.
 inline constexpr double kStuckRetrySeconds = 4 * kBeatSeconds;
-inline constexpr double kReliefSeconds = 40 * kBeatSeconds;         // For a standby to take over a stuck job.
-inline constexpr double kUnknownRetrySeconds = 6 * kReliefSeconds;  // While no client asks how a job ends.
+inline constexpr double kTakeOverStuckSeconds = 40 * kBeatSeconds;  // For a standby to take over a stuck job.
+inline constexpr double kUnknownRetrySeconds =
+    6 * kTakeOverStuckSeconds;  // While no client asks how a job ends.
 // For workers to come back, before a job that lacks them gives way or is planned again.
 inline constexpr double kShortageSeconds = 20 * kBeatSeconds;
 // For the next worker to start, before a job that has never had a plan fails for not fitting.
@@ -71,7 +72,7 @@ inline constexpr double kTroubleSeconds = 2.5 * kLongestRetrySeconds;
 // After this long, a few workers in trouble sit out even if nobody else is seen to reach the store. The
 // others may be making no calls only because they wait for these few.
 inline constexpr double kLongTroubleSeconds = 3 * kTroubleSeconds;
-// Until the store counts as a running job's fault. With kReliefSeconds, it outlasts the wait for a bad
+// Until the store counts as a running job's fault. With kTakeOverStuckSeconds, it outlasts the wait for a bad
 // worker.
 inline constexpr double kStalledSeconds = 2 * kLongTroubleSeconds;
 // Of other jobs' sound work, until one that has given way is tried in its own place again.

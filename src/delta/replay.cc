@@ -135,7 +135,7 @@ Error MissingVersionError(const std::string& url, int64_t version, const LogFile
 }
 
 std::optional<State> ReplayLog(Store& store, const std::string& url, Detail detail,
-                               std::optional<int64_t> version, Pool* pool, bool doubts_checkpoint,
+                               std::optional<int64_t> version, Pool* pool, bool proves_checkpoint,
                                ListingRoom* room = nullptr) {
   const std::string log = std::format("{}/{}", url, kLogFolder);
   const LogFiles listing(store.ListNames(log));
@@ -153,9 +153,9 @@ std::optional<State> ReplayLog(Store& store, const std::string& url, Detail deta
     state.is_trimmed =
         std::distance(listing.entries.begin(), listing.entries.upper_bound(state.version)) <= state.version;
     const auto latest = [&] {
-      return ReplayLog(store, url, Detail::kFiles, {}, pool, /*doubts_checkpoint=*/false).value_or(State());
+      return ReplayLog(store, url, Detail::kFiles, {}, pool, /*proves_checkpoint=*/false).value_or(State());
     };
-    if (doubts_checkpoint && listing.entries.contains(0)) {
+    if (proves_checkpoint && listing.entries.contains(0)) {
       RequireOwnCheckpoint(store, state,
                            {.url = log + "/" + checkpoint->second.front(),
                             .has_its_entry = listing.entries.contains(state.version),
@@ -232,7 +232,7 @@ void Advance(State& state, std::string_view entry) {
 
 std::optional<State> ReplayWhatIsThere(Store& store, const std::string& url, Detail detail,
                                        std::optional<int64_t> version, Pool* pool, ListingRoom* room) {
-  return ReplayLog(store, url, detail, version, pool, /*doubts_checkpoint=*/true, room);
+  return ReplayLog(store, url, detail, version, pool, /*proves_checkpoint=*/true, room);
 }
 
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,

@@ -190,7 +190,7 @@ State::Files TakeFilesOfStrays(Store& store, State& state) {
   return taken;
 }
 
-void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpoint& checkpoint) {
+void RequireOwnCheckpoint(Store& store, const State& state, const UnprovenCheckpoint& checkpoint) {
   if (!TableOf(state).is_object()) return;
   const Json table = FirstTable(store, state);
   if (!IsAnother(table, state) || WasReplaced(store, state)) return;

@@ -27,7 +27,7 @@ bool IsStray(const State& state, std::string_view entry);
 // table's. This moves them out of `state`, and undoes its metadata. The next job's entry must do the same.
 State::Files TakeFilesOfStrays(Store& store, State& state);
 
-struct DoubtedCheckpoint {
+struct UnprovenCheckpoint {
   std::string url;
   bool has_its_entry = false;     // A trimmed log keeps that.
   std::string oldest_url;         // Of the log's first checkpoint.
@@ -37,7 +37,7 @@ struct DoubtedCheckpoint {
 // Throws kInput if `state`, which was just read from `checkpoint`, is of another table than the log's first
 // result. A checkpoint can be late too, and every reader would take it for the table.
 // If the log may be trimmed, that result's entry may be the late file instead. The data files then tell.
-void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpoint& checkpoint);
+void RequireOwnCheckpoint(Store& store, const State& state, const UnprovenCheckpoint& checkpoint);
 
 // A late checkpoint in an emptied folder looks like a trimmed log. Only the data files tell them apart.
 // The first is a quick look, which needs no list of files. The second throws kInput if `state` names files,

@@ -72,7 +72,7 @@ struct Need {
   Selection selection;
   const char* description = "rows";  // For the refusal, if they pass the selection's bound.
   uint64_t likely_bytes = 0;         // In all, if they are many.
-  uint64_t deals = 0;                // Stored answers count only if they rest on these Findings::Deals.
+  uint64_t deals = 0;                // Stored answers count only if they rest on these Broadcasts::Deals.
 };
 
 // For rows that are so much larger than the average that they pass a worker's room for them.

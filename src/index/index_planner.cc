@@ -326,16 +326,16 @@ bool IsNewChunk(const Plan& plan, uint32_t chunk) {
   return IsNewAt(plan, plan.chunks(static_cast<int>(chunk)).first());
 }
 
-bool KeepsRuns(const Plan& plan, const Findings& findings) {
-  return plan.index().keeps_lists() || (plan.index().earlier().gives_rows() && findings.trained->kept());
+bool KeepsRuns(const Plan& plan, const Broadcasts& broadcasts) {
+  return plan.index().keeps_lists() || (plan.index().earlier().gives_rows() && broadcasts.trained->kept());
 }
 
-bool MatchesRows(const Plan& plan, const Findings& findings) {
-  return MatchPartitions(plan) > 0 && KeepsRuns(plan, findings);
+bool MatchesRows(const Plan& plan, const Broadcasts& broadcasts) {
+  return MatchPartitions(plan) > 0 && KeepsRuns(plan, broadcasts);
 }
 
-bool IndexNeedsChunk(const Plan& plan, const Findings& findings, uint32_t chunk) {
-  return !KeepsRuns(plan, findings) || IsNewChunk(plan, chunk);
+bool IndexNeedsChunk(const Plan& plan, const Broadcasts& broadcasts, uint32_t chunk) {
+  return !KeepsRuns(plan, broadcasts) || IsNewChunk(plan, chunk);
 }
 
 }  // namespace nearjoin

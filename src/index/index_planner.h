@@ -6,7 +6,7 @@
 #include "base/pool.h"
 #include "base/reading_room.h"
 #include "index/index_format.h"
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
 
@@ -46,9 +46,9 @@ std::vector<RowRange> CutIndexChunks(const Plan& plan);
 bool IsNewChunk(const Plan& plan, uint32_t chunk);
 
 // Whether the earlier index's runs are brought up to date, instead of all being written afresh. For a
-// refresh, this and the next two need findings that include the trained lists.
-bool KeepsRuns(const Plan& plan, const Findings& findings);
-bool MatchesRows(const Plan& plan, const Findings& findings);
-bool IndexNeedsChunk(const Plan& plan, const Findings& findings, uint32_t chunk);
+// refresh, this and the next two need broadcasts that include the trained lists.
+bool KeepsRuns(const Plan& plan, const Broadcasts& broadcasts);
+bool MatchesRows(const Plan& plan, const Broadcasts& broadcasts);
+bool IndexNeedsChunk(const Plan& plan, const Broadcasts& broadcasts, uint32_t chunk);
 
 }  // namespace nearjoin

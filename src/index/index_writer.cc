@@ -66,14 +66,14 @@ StoredDeal WithLargePartsSplit(StoredDeal deal, const std::vector<uint64_t>& siz
   return deal;
 }
 
-double DriftOf(const Plan& plan, const Findings& findings, const ListCounts& counts, const Batch& sample,
+double DriftOf(const Plan& plan, const Broadcasts& broadcasts, const ListCounts& counts, const Batch& sample,
                Pool& pool) {
   const Tally tally = sample->num_rows() == 0 ? Tally()
-                                              : ivf::TallyRows(*findings.tree, Rows{sample}.vectors(),
+                                              : ivf::TallyRows(*broadcasts.tree, Rows{sample}.vectors(),
                                                                OrderOf(KeysOf(*sample)), 0, pool);
   const double share = static_cast<double>(std::reduce(counts.rows.begin(), counts.rows.end())) /
                        std::max<double>(ExpectedMatches(plan.base()), 1);
-  return std::min(1.0, share * ivf::DriftBy(findings.lists(), tally, counts.rows));
+  return std::min(1.0, share * ivf::DriftBy(broadcasts.lists(), tally, counts.rows));
 }
 
 }  // namespace
@@ -107,7 +107,7 @@ Batch SampleOfNewRows(const Plan& plan, const Batch& listed) {
   return Take(ToBatch({listed->column(Rows::kVector), listed->columns().back()}), ToArray(std::move(rows)));
 }
 
-StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const Batch> inputs,
+StoredDeal CutRuns(const Plan& plan, const Broadcasts& broadcasts, std::span<const Batch> inputs,
                    const Resources& resources, Receipt& receipt) {
   Store& store = resources.store;
   ListCounts sums;
@@ -120,22 +120,22 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
                                std::min<uint64_t>(wanted, tasks - parts.parts()));
   };
   StoredDeal deal = Deal::Make(sums, std::min(tasks, RunsOf(plan)), 1);
-  if (!KeepsRuns(plan, findings)) deal = with_long_rows_split(deal);
+  if (!KeepsRuns(plan, broadcasts)) deal = with_long_rows_split(deal);
 
   IndexManifest manifest = plan.index().manifest();
   // Joins must not rely on a snapshot that an earlier generation took.
   if (manifest.format_version() == 0) manifest.set_format_version(kFirstUsableIndexVersion - 1);
   *manifest.mutable_base() = plan.base();
-  if (!KeepsRuns(plan, findings)) {
+  if (!KeepsRuns(plan, broadcasts)) {
     manifest.clear_largest_cut_bytes();
     manifest.clear_sums();
     while (manifest.sums_size() < plan.base().files_size()) manifest.add_sums();
   }
   if (inputs.size() > 1) AddSums(*inputs[1], manifest);
   if (inputs.size() > 2)
-    manifest.set_drift(manifest.drift() + DriftOf(plan, findings, sums, inputs[2], resources.pool));
+    manifest.set_drift(manifest.drift() + DriftOf(plan, broadcasts, sums, inputs[2], resources.pool));
   *manifest.mutable_run_keys() =
-      KeepsRuns(plan, findings) ? plan.index().earlier().run_keys() : deal.first_keys();
+      KeepsRuns(plan, broadcasts) ? plan.index().earlier().run_keys() : deal.first_keys();
   // Readers get the first attempt's manifest, so the runs must fit that one. They use no earlier version's.
   if (!WriteCompanion(store, plan, kManifestFile, ToJson(manifest), receipt)) {
     IndexManifest first;
@@ -149,7 +149,7 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
   deal.clear_part_of_run();
   for (int run = 0; run < deal.first_keys_size(); ++run) deal.add_part_of_run(run);
   deal.set_parts(std::max<uint32_t>(deal.parts(), deal.first_keys_size()));
-  if (!KeepsRuns(plan, findings)) return deal;
+  if (!KeepsRuns(plan, broadcasts)) return deal;
   return with_long_rows_split(
       WithLargePartsSplit(deal, sums.rows, MostRowsToGather(plan), WritersForNewRows(plan)));
 }

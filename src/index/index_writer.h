@@ -1,7 +1,7 @@
 // Writes the files that describe an index: its lists, centroids and manifest.
 #pragma once
 
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 #include "partition/task_io.h"
 
 namespace nearjoin {
@@ -17,7 +17,7 @@ Batch SampleOfNewRows(const Plan& plan, const Batch& listed);
 
 // Cuts the lists into runs, each a part of the deal, and writes the manifest. If any chunk was read, `inputs`
 // has the counts of its rows, their SumsByFile, and then any SampleOfNewRows.
-StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const Batch> inputs,
+StoredDeal CutRuns(const Plan& plan, const Broadcasts& broadcasts, std::span<const Batch> inputs,
                    const Resources& resources, Receipt& receipt);
 
 }  // namespace nearjoin

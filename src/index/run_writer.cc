@@ -244,18 +244,18 @@ uint32_t RunOfSpare(const Plan& plan, const StoredDeal& deal, uint32_t task) {
 
 }  // namespace
 
-void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
+void WriteRun(const Plan& plan, uint32_t task, const Broadcasts& broadcasts, std::span<const Batch> inputs,
               uint64_t attempt, const IndexFiles& files, Store& store, Receipt& receipt, bool is_alone) {
   if (task >= RunsOf(plan) && inputs.empty()) return;
-  const bool is_spare = task >= RunsOf(plan) && KeepsRuns(plan, findings);
-  const Batch moved_rows = !is_spare && MatchesRows(plan, findings) ? inputs.front() : nullptr;
-  RunWriter writer(plan, is_spare ? RunOfSpare(plan, findings.base_deal->stored(), task) : task, attempt,
+  const bool is_spare = task >= RunsOf(plan) && KeepsRuns(plan, broadcasts);
+  const Batch moved_rows = !is_spare && MatchesRows(plan, broadcasts) ? inputs.front() : nullptr;
+  RunWriter writer(plan, is_spare ? RunOfSpare(plan, broadcasts.base_deal->stored(), task) : task, attempt,
                    files, store, receipt);
   for (const Batch& gathered : inputs.subspan(moved_rows ? 1 : 0)) {
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }
-  if (!is_spare && KeepsRuns(plan, findings)) writer.Refresh(moved_rows);
-  writer.Finish(CentroidsOf(findings.lists().tree()), is_alone);
+  if (!is_spare && KeepsRuns(plan, broadcasts)) writer.Refresh(moved_rows);
+  writer.Finish(CentroidsOf(broadcasts.lists().tree()), is_alone);
 }
 
 }  // namespace nearjoin

@@ -19,7 +19,7 @@
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
-#include "planner/doubts.h"
+#include "planner/old_plans.h"
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/packed_files.h"
@@ -143,7 +143,7 @@ const IndexInput& IndexOf(const Plan& plan) {
 
 // Its options, its inputs and its index must be the same.
 bool IsInterruptedTwin(Store& store, const Plan& plan, const Plan& wanted) {
-  return IsSameJob(plan.spec(), wanted.spec()) && DoubtAboutSnapshots(plan).empty() &&
+  return IsSameJob(plan.spec(), wanted.spec()) && ObjectionToSnapshots(plan).empty() &&
          IsSameSnapshot(plan.queries(), wanted.queries()) && IsSameSnapshot(plan.base(), wanted.base()) &&
          IsSameSnapshot(plan.exclusions(), wanted.exclusions()) && plan.state_url() == wanted.state_url() &&
          IsSameSnapshot(IndexOf(plan).table(), IndexOf(wanted).table()) &&
@@ -263,7 +263,7 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
   if (auto ending = plan ? ledger.ReadEnding(*plan) : std::nullopt)
     return Admission{.plan = std::move(*plan), .ending = std::move(ending)};
   if (plan && ledger.IsQueued(*plan)) return Admission{.plan = std::move(*plan)};
-  if (auto copy = ledger.ReadEndedCopy(job_id); copy && (!plan || RunIdOf(*plan) == copy->first.run_id()))
+  if (auto copy = ledger.ReadEndedCopy(job_id); copy && (!plan || JobRunOf(*plan) == copy->first.run_id()))
     return Admission{.plan = std::move(copy->first), .ending = std::move(copy->second)};
   if (!plan) return std::nullopt;
   // A plan expires before its ending, so the job is unfinished only if its plan is still there.
@@ -295,7 +295,7 @@ Forestalling ForestallDrafts(Store& store, const Submission& submission, const E
     // If the records can store the failure, a fault of theirs has passed.
     if (tries.has_namesake || IsWithin(refusal.record(), plan.state_url()) ||
         (!tries.inputs_are_gone && FindUnseenInput(store, submission.spec)))
-      return {.is_in_doubt = true};
+      return {.is_provisional = true};
     return {.winner = TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status())};
   } catch (const Error& error) {
     throw Error(ErrorKind::kUnavailable, error.what(), error.hint());

@@ -69,7 +69,7 @@ struct OtherTries {
 
 struct Forestalling {
   std::optional<Admission> winner;  // Empty if there is no draft, and the id stays free.
-  bool is_in_doubt = false;         // The refusal may not hold for that draft, so it cannot be told yet.
+  bool is_provisional = false;      // The refusal may not hold for that draft, so it cannot be told yet.
 };
 
 // Before a refusal is told. If an earlier try has left a draft, its plan may still land, so this takes the id

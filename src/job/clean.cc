@@ -74,7 +74,7 @@ std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& ta
 
 Plan BareRun(const std::string& run_id, const std::string& out) {
   Plan run;
-  run.set_job_id(JobOfRunId(run_id));
+  run.set_job_id(JobOfJobRun(run_id));
   run.set_run_id(run_id);
   run.mutable_spec()->set_out(out);
   return run;
@@ -117,8 +117,8 @@ class Records {
   }
 
   Account AccountOf(const std::string& run_id, std::span<const ObjectInfo> files) {
-    const auto plan = ledger_.ReadPlan(JobOfRunId(run_id));
-    const bool has_plan = plan && RunIdOf(*plan) == run_id;
+    const auto plan = ledger_.ReadPlan(JobOfJobRun(run_id));
+    const bool has_plan = plan && JobRunOf(*plan) == run_id;
     if (std::ranges::all_of(files, delta::IsOfDraft) &&
         (EndsAsSuperseded(run_id, files.back()) ||
          (!has_plan && IsDeadDraft(files.back(), plan || EndingOfRun(run_id)))))
@@ -139,7 +139,7 @@ class Records {
         spdlog::warn("keeping all versions for job {}, since {}", job_id, damage.what());
         return 0;
       }
-      if (!plan || given_up_.contains(RunIdOf(*plan))) continue;
+      if (!plan || given_up_.contains(JobRunOf(*plan))) continue;
       if (IsWithin(url_, request_.out)) plan->mutable_spec()->set_out(request_.out);
       const auto version = OldestVersionRead(*plan, request_.out);
       if (version && !ledger_.ReadEnding(*plan)) oldest = std::min(oldest.value_or(*version), *version);
@@ -211,7 +211,7 @@ class Records {
          AwaitsLog(store_, *plan)))
       return false;
     if (MayBeInMissingLog(*plan)) return false;
-    if (request_.dry_run) return given_up_.insert(RunIdOf(*plan)).second;
+    if (request_.dry_run) return given_up_.insert(JobRunOf(*plan)).second;
     const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
     const JobStatus status = Commit(store_, *plan, Cancelled(StatusOf(*plan)), options, pool_);
     if (HasEnded(status)) ledger_.End(status);
@@ -219,7 +219,7 @@ class Records {
       throw ToError(status.failure());
     if (!plan->spec().single_file()) return HasEnded(status);
     // A file refers to no part, and remembers its job. So all of that can go, even without an ending.
-    given_up_.insert(RunIdOf(*plan));
+    given_up_.insert(JobRunOf(*plan));
     forgotten_.push_back(std::move(*plan));
     return true;
   }
@@ -282,13 +282,13 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
     try {
       versions.insert(Records(store, request, url, pool).OldestInUse());
     } catch (const Error& error) {
-      const std::string doubt =
+      const std::string objection =
           std::format("cannot tell which versions the jobs in {} need: {}", url, error.what());
       if (error.kind() == ErrorKind::kUnavailable || request.state_url.empty()) {
-        throw Error(error.kind(), doubt,
+        throw Error(error.kind(), objection,
                     "run `clean` with access to them, or name with --state where the records are now");
       }
-      spdlog::warn("{}", doubt);  // The user has said where they are now.
+      spdlog::warn("{}", objection);  // The user has said where they are now.
     }
   }
   versions.erase(std::nullopt);
@@ -305,7 +305,7 @@ Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& 
       const Ledger ledger(store, url);
       if (ledger.ReadEnding(run)) return Reader::kGone;
       const auto plan = ledger.ReadPlan(run.job_id());
-      if (plan && RunIdOf(*plan) == note.run_id) return Reader::kUnfinished;
+      if (plan && JobRunOf(*plan) == note.run_id) return Reader::kUnfinished;
       // Its records have expired, unless these are another cluster's, or a bare mount point.
       const bool is_overdue = note.file.modified_ms < request.now_ms - kLeastRecordAgeMs;
       if ((plan || is_overdue) && store.Get(IdentityUrl(url)) == note.state_identity) return Reader::kGone;
@@ -325,12 +325,12 @@ Files FindSpentNotes(Store& store, const CleanRequest& request, const std::set<s
     if (reader != Reader::kUnknown) continue;
     if (note.state_url.empty()) {
       spdlog::warn("keeping version {} for job {}, whose note {} cannot be read; give its cluster's --state",
-                   note.version, JobOfRunId(note.run_id), note.file.url);
+                   note.version, JobOfJobRun(note.run_id), note.file.url);
       continue;
     }
     spdlog::warn(
         "keeping version {} for job {}, which is not found in {}; if that job is gone for good, delete {}",
-        note.version, JobOfRunId(note.run_id), note.state_url, note.file.url);
+        note.version, JobOfJobRun(note.run_id), note.state_url, note.file.url);
   }
   return spent;
 }

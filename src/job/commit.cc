@@ -49,7 +49,7 @@ uint64_t ValidBaseRows(const Plan& plan, std::span<const Receipt> receipts, cons
 // Another process may have ended the same job and forgotten it.
 bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
   const auto stored = ledger.ReadPlan(plan.job_id());
-  return stored && RunIdOf(*stored) != RunIdOf(plan);
+  return stored && JobRunOf(*stored) != JobRunOf(plan);
 }
 
 }  // namespace
@@ -67,7 +67,7 @@ std::optional<Error> FaultOf(const std::function<void()>& call, bool gives_up) {
 JobStatus StatusOf(const Plan& plan) {
   JobStatus status;
   status.set_job_id(plan.job_id());
-  status.set_run_id(RunIdOf(plan));
+  status.set_run_id(JobRunOf(plan));
   status.set_out(plan.spec().out());
   status.set_submitted_us(plan.submitted_us());
   SetSchedule(status, plan.schedule());

@@ -80,7 +80,7 @@ class Try {
  private:
   Outcome Sealed(Outcome outcome) const {
     outcome.set_format_version(FormatVersionOf(outcome));
-    outcome.mutable_status()->set_run_id(RunIdOf(*plan_));
+    outcome.mutable_status()->set_run_id(JobRunOf(*plan_));
     return outcome;
   }
 

@@ -114,7 +114,7 @@ class FileOutput : public Output {
     if (KeepsRecords()) return std::nullopt;
     const Footer footer = ReadFooter();
     for (size_t job = 0; job < footer.jobs.size(); ++job) {
-      if (JobOfRunId(RunOf(footer.jobs[job])) != plan_.job_id()) continue;
+      if (JobOfJobRun(RunOf(footer.jobs[job])) != plan_.job_id()) continue;
       if (job < footer.digests.size() && footer.digests[job] != DigestOf(plan_.spec()))
         throw UsedIdError(plan_.job_id());
       return EndingOf(footer, job);
@@ -176,7 +176,7 @@ class FileOutput : public Output {
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:
-  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunIdOf(plan_)); }
+  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), JobRunOf(plan_)); }
 
   static std::string RunOf(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
 

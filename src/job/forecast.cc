@@ -244,7 +244,7 @@ double Forecast::SecondsLeft() const {
     for (const uint32_t earlier : step.after()) start = std::max(start, ends[earlier]);
     if (step.has_pass() && steps_[number].finished < step.tasks()) {
       // Blocks may begin before their stripes are known, but are not scored until then.
-      if (const auto stripes = FindingForStripes(plan_)) start = std::max(start, ends[*stripes]);
+      if (const auto stripes = BroadcastForStripes(plan_)) start = std::max(start, ends[*stripes]);
       if (!pass && loading_for_) {
         start = std::max(start, LeftOf(loaded_pass_ == step.pass() ? 0 : SecondsToLoad(), *loading_for_));
       } else if (pass ? pass != step.pass() : !loaded_pass_ && steps_[number].seconds == 0) {

@@ -9,8 +9,8 @@
 #include "delta/layout.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
+#include "job/iceberg_proposal.pb.h"
 #include "job/input_notes.h"
-#include "job/offer.pb.h"
 #include "job/verdicts.h"
 #include "join/result.h"
 #include "plan/folders.h"
@@ -27,12 +27,12 @@ class IcebergOutput : public Output {
   IcebergOutput(Store& store, const Plan& plan, Pool& store_pool)
       : store_(store), plan_(plan), url_(plan.spec().out()), pool_(store_pool) {}
 
-  // An offer supersedes no job, since it may never be committed.
+  // A proposal supersedes no job, since it may never be committed.
   Pinned Pin() override {
-    const std::vector<ObjectInfo> offers = store_.List(OffersFolder(plan_));
-    Pinned pinned{.offered_turns = std::vector<int64_t>(offers.size())};
-    pool_.ParallelFor(offers.size(), [&](size_t job) {
-      pinned.offered_turns[job] = Read(offers[job].url).value_or(ResultOffer()).turn();
+    const std::vector<ObjectInfo> proposals = store_.List(ProposalsFolder(plan_));
+    Pinned pinned{.offered_turns = std::vector<int64_t>(proposals.size())};
+    pool_.ParallelFor(proposals.size(), [&](size_t job) {
+      pinned.offered_turns[job] = Read(proposals[job].url).value_or(IcebergProposal()).turn();
     });
     for (const int64_t turn : pinned.offered_turns) pinned.version = std::max(pinned.version, turn);
     return pinned;
@@ -50,32 +50,32 @@ class IcebergOutput : public Output {
 
   ending::Past ReadHistory() override { return ending::Past::kNothing; }
 
-  // A withdrawn offer has no status.
+  // A withdrawn proposal has no status.
   std::optional<Outcome> ReadVerdict() const override {
-    const auto offer = Read(OfferUrl());
-    if (!offer) return std::nullopt;
+    const auto proposal = Read(ProposalUrl());
+    if (!proposal) return std::nullopt;
     Outcome verdict;
-    *verdict.mutable_status() = offer->status();
-    *verdict.mutable_parts() = offer->parts();
-    return offer->has_status() ? verdict : Cancelled(StatusOf(plan_));
+    *verdict.mutable_status() = proposal->status();
+    *verdict.mutable_parts() = proposal->parts();
+    return proposal->has_status() ? verdict : Cancelled(StatusOf(plan_));
   }
 
   void WriteVerdict(const Outcome& outcome) const override {
-    ResultOffer offer;
-    offer.set_format_version(FormatVersionOf(offer));
-    offer.set_turn(plan_.submitted_us());
+    IcebergProposal proposal;
+    proposal.set_format_version(FormatVersionOf(proposal));
+    proposal.set_turn(plan_.submitted_us());
     if (WordOf(outcome) == ending::Word::kCommit) {
-      *offer.mutable_status() = outcome.status();
-      *offer.mutable_parts() = outcome.parts();
-      offer.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
-      for (const auto& [name, note] : NotesOf(plan_)) (*offer.mutable_notes())[name] = note;
+      *proposal.mutable_status() = outcome.status();
+      *proposal.mutable_parts() = outcome.parts();
+      proposal.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
+      for (const auto& [name, note] : NotesOf(plan_)) (*proposal.mutable_notes())[name] = note;
       if (const Report& report = outcome.status().report(); report.has_empty_input())
-        *offer.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
+        *proposal.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
     }
-    store_.PutIfAbsent(OfferUrl(), ToJson(offer));
+    store_.PutIfAbsent(ProposalUrl(), ToJson(proposal));
   }
 
-  // No part goes, since only the catalog tells which are unused. The client finds them by the offer.
+  // No part goes, since only the catalog tells which are unused. The client finds them by the proposal.
   void DeleteLeftovers(ending::Told told) const override {
     const auto withdraw = [&] {
       WriteVerdict({});
@@ -85,16 +85,18 @@ class IcebergOutput : public Output {
         !Prove({ending::Kind::kIceberg, told, ending::Past::kNothing, WordOf(ReadVerdict())}, withdraw)
              .marker_goes)
       return;
-    store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(RunIdOf(plan_)));
-    store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(RunIdOf(plan_)));
+    store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(JobRunOf(plan_)));
+    store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(JobRunOf(plan_)));
   }
 
  private:
-  std::string OfferUrl() const { return std::format("{}/{}.json", OffersFolder(plan_), RunIdOf(plan_)); }
+  std::string ProposalUrl() const {
+    return std::format("{}/{}.json", ProposalsFolder(plan_), JobRunOf(plan_));
+  }
 
-  std::optional<ResultOffer> Read(const std::string& url) const {
-    ResultOffer offer;
-    return ReadRecord(store_, url, offer) ? std::optional(std::move(offer)) : std::nullopt;
+  std::optional<IcebergProposal> Read(const std::string& url) const {
+    IcebergProposal proposal;
+    return ReadRecord(store_, url, proposal) ? std::optional(std::move(proposal)) : std::nullopt;
   }
 
   Store& store_;

@@ -1,4 +1,4 @@
-// An output that is an Iceberg table. Only a client reaches its catalog, so a job's verdict is an offer of
+// An output that is an Iceberg table. Only a client reaches its catalog, so a job's verdict is a proposal of
 // its parts. They are the client's alone to commit or delete (python/nearjoin/_iceberg).
 #pragma once
 

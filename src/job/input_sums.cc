@@ -175,7 +175,7 @@ bool StoreInputSums(Store& store, const Plan& plan, uint64_t first, uint64_t cou
     before = end;
   }
   if (!entries.empty()) {
-    store.Put(std::format("{}/{}-{}", FolderOfSums(plan.state_url(), plan.job_id()), RunIdOf(plan), first),
+    store.Put(std::format("{}/{}-{}", FolderOfSums(plan.state_url(), plan.job_id()), JobRunOf(plan), first),
               {reinterpret_cast<const char*>(entries.data()), entries.size() * sizeof(Entry)});
     Ledger(store, plan.state_url()).DeleteLateFiles(plan.job_id());
   }

@@ -47,7 +47,7 @@ struct ProgressName {
 };
 
 std::string ProgressPrefix(const std::string& run_id) {
-  return std::format("{:016x}", Hash(RunIdOf(run_id)));
+  return std::format("{:016x}", Hash(JobRunOf(run_id)));
 }
 
 std::optional<ProgressName> FindLatestProgress(Store& store, const std::string& state_url, const Plan& plan) {
@@ -65,7 +65,7 @@ std::optional<ProgressName> FindLatestProgress(Store& store, const std::string& 
 }
 
 std::string MinWorkersFolder(const std::string& state_url, const Plan& plan) {
-  return std::format("{}/{}.min-workers", JobFile(state_url, plan.job_id(), kWorkingFolder), RunIdOf(plan));
+  return std::format("{}/{}.min-workers", JobFile(state_url, plan.job_id(), kWorkingFolder), JobRunOf(plan));
 }
 
 // The plan is stored and may yet run, so nobody may hear that the job was refused.
@@ -135,7 +135,7 @@ std::optional<Record> Ledger::ReadOfRun(const std::string& job_id, const char* s
       continue;
     if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlanName);
     if (stored) plan = &*stored;
-    if (!record || plan == nullptr || IsOfRunId(record->status(), RunIdOf(*plan), plan->submitted_us()))
+    if (!record || plan == nullptr || IsOfRunId(record->status(), JobRunOf(*plan), plan->submitted_us()))
       return record;
   }
 }
@@ -194,13 +194,13 @@ void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
 }
 
 bool Ledger::IsQueued(const Plan& plan) const {
-  return store_.Get(state_url_ + "/queue/" + plan.job_id()).value_or("").find(RunIdOf(plan)) !=
+  return store_.Get(state_url_ + "/queue/" + plan.job_id()).value_or("").find(JobRunOf(plan)) !=
          std::string::npos;
 }
 
 bool Ledger::Requeue(const Plan& plan) const {
   const auto accepted = Read<Plan>(plan.job_id(), kPlanName);
-  if (!accepted || RunIdOf(*accepted) != RunIdOf(plan)) return false;
+  if (!accepted || JobRunOf(*accepted) != JobRunOf(plan)) return false;
   PutInQueue(plan.job_id(), PackedJson(*accepted));
   return true;
 }
@@ -241,7 +241,7 @@ std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
 }
 
 std::optional<Plan> Ledger::ReadNext(const Plan& plan) const {
-  return Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunIdOf(plan)).c_str());
+  return Read<Plan>(plan.job_id(), OpenedName(NextPlanIdOf(plan)).c_str());
 }
 
 std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
@@ -374,14 +374,14 @@ std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
 }
 
 void Ledger::CopyIfEnded(const Plan& plan) const {
-  const auto ending = RunIdOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
+  const auto ending = JobRunOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
   if (!ending || !store_.Stat(JobFile(state_url_, plan.job_id(), kPlanName))) return;
   EndedJob copy;
   copy.set_format_version(FormatVersionOf(copy));
   *copy.mutable_spec() = plan.spec();
   *copy.mutable_status() = *ending;
-  copy.mutable_status()->set_run_id(RunIdOf(plan));
-  store_.Put(JobFile(state_url_, plan.job_id(), std::format("{}{}.json", kCopy, RunIdOf(plan))),
+  copy.mutable_status()->set_run_id(JobRunOf(plan));
+  store_.Put(JobFile(state_url_, plan.job_id(), std::format("{}{}.json", kCopy, JobRunOf(plan))),
              ToJson(copy));
 }
 

@@ -11,7 +11,7 @@
 #include "delta/replay.h"
 #include "job/opening.h"
 #include "plan/build.h"
-#include "planner/doubts.h"
+#include "planner/old_plans.h"
 #include "table/listing/file_order.h"
 #include "table/reading/open_file.h"
 #include "table/snapshot.h"
@@ -102,8 +102,9 @@ bool IsTrue(Store& store, const Pinned& pinned, Pool& store_pool) {
 
 }  // namespace
 
-std::optional<Error> DoubtAboutInputs(Store& store, const Plan& plan, Pool& store_pool) {
-  if (const std::string doubt = DoubtAboutSnapshots(plan); !doubt.empty()) return DoubtedJobError(doubt);
+std::optional<Error> ObjectionToInputs(Store& store, const Plan& plan, Pool& store_pool) {
+  if (const std::string objection = ObjectionToSnapshots(plan); !objection.empty())
+    return OldJobError(objection);
   if (plan.format_version() >= kFirstWithTrueSnapshots) return std::nullopt;
   const auto is_seen = [&](const std::string& url) { return table::FindsAnythingAt(store, url); };
   for (const Pinned& pinned : PinnedBy(plan)) {
@@ -112,10 +113,9 @@ std::optional<Error> DoubtAboutInputs(Store& store, const Plan& plan, Pool& stor
       if (!std::ranges::all_of(UrlsOf(pinned.spec), is_seen) || IsTrue(store, pinned, store_pool)) continue;
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
-      return DoubtedJobError(std::string("and this one refuses its input: ") + error.what());
+      return OldJobError(std::string("and this one refuses its input: ") + error.what());
     }
-    return DoubtedJobError("which found other files or columns in " + pinned.spec.url() +
-                           " than this one does");
+    return OldJobError("which found other files or columns in " + pinned.spec.url() + " than this one does");
   }
   return std::nullopt;
 }

@@ -12,6 +12,6 @@ namespace nearjoin {
 
 // Lists the inputs of such a plan again. Gives the job's failure if this generation would not have pinned
 // them so.
-std::optional<Error> DoubtAboutInputs(Store& store, const Plan& plan, Pool& store_pool);
+std::optional<Error> ObjectionToInputs(Store& store, const Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

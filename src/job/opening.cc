@@ -187,7 +187,7 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
   if (inputs.index && plan.spec().kind() == JobSpec::JOIN)
     opening.set_index_version(inputs.index->table.version);
   *guessed.mutable_opening() = Pack(opening);
-  guessed.set_run_id(OpeningRunIdOf(plan));
+  guessed.set_run_id(OpeningPlanIdOf(plan));
   plan = std::move(guessed);
   return true;
 }
@@ -285,9 +285,8 @@ Yield RunOpeningTask(const Plan& plan, const Task& task, std::span<const Batch> 
     StoreRealPlan(plan, inputs.front(), store, store_pool);
     return {};
   }
-  return {.make_product = [product = SurveyFiles(plan, task.index(), store)](const Findings& /*findings*/) {
-    return product;
-  }};
+  return {.make_product = [product = SurveyFiles(plan, task.index(), store)](
+                              const Broadcasts& /*broadcasts*/) { return product; }};
 }
 
 }  // namespace nearjoin

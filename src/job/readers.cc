@@ -86,7 +86,7 @@ void WriteReadingNotes(Store& store, const Plan& plan) {
     if (!TakesNotes(store, read.table_url)) return;
     const std::string identity = store.Get(IdentityUrl(plan.state_url())).value_or("");
     store.Put(
-        std::format("{}/.version-{}-read-by-{}", FolderOfNotes(read.table_url), read.version, RunIdOf(plan)),
+        std::format("{}/.version-{}-read-by-{}", FolderOfNotes(read.table_url), read.version, JobRunOf(plan)),
         std::format("{}{}{}", plan.state_url(), kIdentityLabel, identity));
   });
 }
@@ -99,7 +99,7 @@ void DeleteReadingNotes(Store& store, const Plan& plan) {
     tables.push_back({plan.spec().index()});
   TryForEach(plan, tables, [&](const VersionRead& read) {
     for (const ReadingNote& note : NameNotes(store, read.table_url)) {
-      if (note.run_id == RunIdOf(plan)) store.Delete(note.file.url);
+      if (note.run_id == JobRunOf(plan)) store.Delete(note.file.url);
     }
   });
 }

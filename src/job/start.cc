@@ -30,8 +30,8 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   if (!saved.sees_output || saved.outcome) return saved;
   saved.awaits_log = AwaitsLog(store, *plan);
   if (saved.awaits_log) return saved;
-  if (const auto doubt = DoubtAboutInputs(store, *plan, store_pool)) {
-    saved.outcome = Failed(StatusOf(*plan), ToFailure(*doubt));
+  if (const auto objection = ObjectionToInputs(store, *plan, store_pool)) {
+    saved.outcome = Failed(StatusOf(*plan), ToFailure(*objection));
     return saved;
   }
   try {
@@ -46,8 +46,8 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     return saved;
   }
   return ReadSaved(store, store_pool,
-                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunIdOf(*plan))),
-                   false, workers);
+                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextPlanIdOf(*plan))), false,
+                   workers);
 }
 
 }  // namespace nearjoin

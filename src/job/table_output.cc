@@ -47,7 +47,7 @@ delta::Json NoteAt(Store& store, const std::string& url, int64_t version, const 
 
 // Enough to find the job in a log.
 delta::Publication IdentityOf(const Plan& plan) {
-  return {.job_id = RunIdOf(plan),
+  return {.job_id = JobRunOf(plan),
           .submitted_us = plan.submitted_us(),
           .pinned_version = plan.pinned_version(),
           .turn_version = plan.has_turn_version() ? std::optional(plan.turn_version()) : std::nullopt,
@@ -127,22 +127,22 @@ class TableOutput : public Output {
   std::optional<int64_t> PublishedVersion() const override { return version_; }
 
   std::optional<Error> UndoIfVacuumed(int64_t now_us) const override {
-    const auto lost = delta::FindLostFile(store_, url_, RunIdOf(plan_), version_.value());
-    if (!lost || !delta::UndoIfBroken(store_, url_, RunIdOf(plan_), version_.value(), now_us / 1000))
+    const auto lost = delta::FindLostFile(store_, url_, JobRunOf(plan_), version_.value());
+    if (!lost || !delta::UndoIfBroken(store_, url_, JobRunOf(plan_), version_.value(), now_us / 1000))
       return std::nullopt;
     return VacuumedError(*lost);
   }
 
   void DeleteParts() const override {
     const auto judge = [](const auto&... /*job*/) { return delta::Fate{.parts_go = true}; };
-    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), judge, pool_);
+    delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
 
   void DeleteLeftovers(ending::Told told) const override {
     const auto judge = [&](const std::string& /*run_id*/, auto /*files*/, const delta::State& log) {
       return FateInTable(store_, plan_, told, log);
     };
-    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), judge, pool_);
+    delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
 
  private:

@@ -20,7 +20,7 @@ namespace {
 constexpr int64_t kTickUs = 20'000;
 constexpr int64_t kSecondUs = 1'000'000;
 // A reading that leaves more doubt is repeated, as after a slow request.
-constexpr int64_t kMostDoubtUs = 200'000;
+constexpr int64_t kMostClockErrorUs = 200'000;
 constexpr int kReadings = 2;
 // A clock of whole seconds is watched until it moves.
 constexpr int kMostReadings = 13;
@@ -67,7 +67,7 @@ std::vector<ObjectInfo> ListMarkers(Store& store, const Plan& draft, Pool& store
 std::string JobOfMarker(const std::string& url) {
   const std::string root = std::format("/{}/", delta::kCompanionRoot);
   const size_t run = url.rfind(root) + root.size();
-  return JobOfRunId(url.substr(run, url.find('/', run) - run));
+  return JobOfJobRun(url.substr(run, url.find('/', run) - run));
 }
 
 // A listing has it more exactly than a look at one object.
@@ -95,7 +95,7 @@ std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::fun
     if (!first_stamp) first_stamp = stamp;
     if (is_coarse && stamp == first_stamp) {
       std::this_thread::sleep_for(kPause);
-    } else if (reading >= kReadings || found.latest_us - found.earliest_us <= kMostDoubtUs) {
+    } else if (reading >= kReadings || found.latest_us - found.earliest_us <= kMostClockErrorUs) {
       return known;
     }
   }
@@ -201,7 +201,7 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
   const std::string folder = JobMarkersFolder(plan);
   for (const std::string& run :
        store.ListNames(plan.spec().single_file() ? folder + "/" + kRunsFolder : folder)) {
-    if (run == RunIdOf(plan) || JobOfRunId(run) != plan.job_id()) continue;
+    if (run == JobRunOf(plan) || JobOfJobRun(run) != plan.job_id()) continue;
     Plan draft = plan;
     draft.set_run_id(run);
     // With more than that, it is a job that had this id before.
@@ -217,7 +217,7 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
 void DeleteDraft(Store& store, const Plan& draft) {
   store.Delete(ProbeUrl(draft));
   store.Delete(JobMarkerUrl(draft));
-  const std::string own = draft.spec().single_file() ? "" : "/" + delta::CompanionFolder(RunIdOf(draft));
+  const std::string own = draft.spec().single_file() ? "" : "/" + delta::CompanionFolder(JobRunOf(draft));
   store.DeleteEmptyFolders(PartRoot(draft) + own);
   const std::string& shared = draft.side_folder();
   if (!shared.empty() && store.List(shared).empty()) store.DeleteEmptyFolders(shared);

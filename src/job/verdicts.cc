@@ -15,7 +15,7 @@ using ending::Word;
 std::string VerdictUrl(const Plan& plan) {
   if (plan.spec().single_file())
     return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kVerdictName);
-  return std::format("{}/{}/{}.json", plan.spec().out(), delta::kVerdictFolder, RunIdOf(plan));
+  return std::format("{}/{}/{}.json", plan.spec().out(), delta::kVerdictFolder, JobRunOf(plan));
 }
 
 std::optional<Verdict> ReadVerdict(Store& store, const Plan& plan) {

@@ -26,57 +26,59 @@ constexpr size_t kMemoryPerProbe = 1024;
 constexpr size_t kProbesPlannedFor = 64;
 constexpr double kNoFloor = -std::numeric_limits<double>::infinity();
 
-// A carry has a row for each query, keyed by its number in the whole block. Only the step that narrows
-// a block stores its queries, so that later ones write no more than the answers.
-constexpr const char* kCarriedBest = "best";
-constexpr const char* kCarriedQueries = "queries";
+// Saved answers have a row for each query, keyed by its number in the whole block. Only the step that
+// narrows a block stores its queries, so that later ones write no more than the answers.
+constexpr const char* kSavedBest = "best";
+constexpr const char* kSavedQueries = "queries";
 
 Batch ColumnsOf(const std::shared_ptr<arrow::Array>& structs) {
   return Unwrap(arrow::RecordBatch::FromStructArray(structs));
 }
 
-Batch AnswersCarried(const Block& block) {
+Batch AnswersToSave(const Block& block) {
   std::vector<uint64_t> numbers(block.best.queries());
   std::iota(numbers.begin(), numbers.end(), 0);
   if (block.members) std::ranges::copy(*block.members, numbers.begin());
-  Batch carry = ToBatch({ToArray(std::move(numbers))});
-  if (block.best.size() == 0) return carry;
+  Batch saved_answers = ToBatch({ToArray(std::move(numbers))});
+  if (block.best.size() == 0) return saved_answers;
   const auto best = ToLists({block.best.offsets.begin(), block.best.offsets.end()},
                             *Unwrap(block.best.rows->ToStructArray()));
-  return Unwrap(carry->AddColumn(0, kCarriedBest, best));
+  return Unwrap(saved_answers->AddColumn(0, kSavedBest, best));
 }
 
-Batch AllCarried(const Block& block) {
-  return Unwrap(block.bearings.AddTo(AnswersCarried(block))
-                    ->AddColumn(0, kCarriedQueries, Unwrap(block.queries.batch->ToStructArray())));
+Batch AllToSave(const Block& block) {
+  return Unwrap(block.bearings.AddTo(AnswersToSave(block))
+                    ->AddColumn(0, kSavedQueries, Unwrap(block.queries.batch->ToStructArray())));
 }
 
-Candidates BestIn(const arrow::RecordBatch& carry) {
-  const auto best = carry.GetColumnByName(kCarriedBest);
-  if (!best || carry.num_rows() == 0) return Candidates::None(carry.num_rows());
+Candidates BestIn(const arrow::RecordBatch& saved_answers) {
+  const auto best = saved_answers.GetColumnByName(kSavedBest);
+  if (!best || saved_answers.num_rows() == 0) return Candidates::None(saved_answers.num_rows());
   auto [offsets, rows] = FromLists(*best);
   return {std::move(offsets), ColumnsOf(rows)};
 }
 
-Bearings BearingsIn(const arrow::RecordBatch& carry) {
-  return carry.num_rows() > 0 ? Bearings(carry) : Bearings();
+Bearings BearingsIn(const arrow::RecordBatch& saved_answers) {
+  return saved_answers.num_rows() > 0 ? Bearings(saved_answers) : Bearings();
 }
 
-Batch WholeCarried(const Block& block) {
-  return block.meetings.AddTo(block.bearings.AddTo(AnswersCarried(block)));
+Batch WholeToSave(const Block& block) {
+  return block.meetings.AddTo(block.bearings.AddTo(AnswersToSave(block)));
 }
 
-Block WholeBlock(const Rows& queries, const arrow::RecordBatch& carry) {
-  return {
-      .queries = queries, .best = BestIn(carry), .bearings = BearingsIn(carry), .meetings = Meetings(carry)};
+Block WholeBlock(const Rows& queries, const arrow::RecordBatch& saved_answers) {
+  return {.queries = queries,
+          .best = BestIn(saved_answers),
+          .bearings = BearingsIn(saved_answers),
+          .meetings = Meetings(saved_answers)};
 }
 
-std::vector<uint32_t> MembersIn(const arrow::RecordBatch& carry) {
-  return {KeysOf(carry).begin(), KeysOf(carry).end()};
+std::vector<uint32_t> MembersIn(const arrow::RecordBatch& saved_answers) {
+  return {KeysOf(saved_answers).begin(), KeysOf(saved_answers).end()};
 }
 
-Candidates MergedWith(const Candidates& best, const arrow::RecordBatch& carry, uint32_t k) {
-  const PartialCandidates found{MembersIn(carry), BestIn(carry)};
+Candidates MergedWith(const Candidates& best, const arrow::RecordBatch& saved_answers, uint32_t k) {
+  const PartialCandidates found{MembersIn(saved_answers), BestIn(saved_answers)};
   return Merge(best, {&found, 1}, k);
 }
 
@@ -95,7 +97,7 @@ Bearings WithFirstFloors(const Bearings& bearings, const Candidates& best, uint3
 // made again without the inherited probes, and so has every query.
 Block NarrowedBlock(const arrow::RecordBatch& all, const Batch& latest, uint32_t k) {
   std::vector<uint32_t> members = MembersIn(all);
-  return {{ColumnsOf(all.GetColumnByName(kCarriedQueries))},
+  return {{ColumnsOf(all.GetColumnByName(kSavedQueries))},
           latest->num_rows() < all.num_rows()
               ? MergedWith(BestIn(all), *latest, k)
               : BestIn(*(latest->num_rows() == all.num_rows() ? latest : Take(latest, ToArray(members)))),
@@ -104,12 +106,13 @@ Block NarrowedBlock(const arrow::RecordBatch& all, const Batch& latest, uint32_t
 }
 
 // Those that may have a list in reach, or be short of rows.
-std::vector<uint32_t> ThoseThatGoFurther(const Plan& plan, const Findings& findings, const Block& block) {
+std::vector<uint32_t> ThoseThatGoFurther(const Plan& plan, const Broadcasts& broadcasts, const Block& block) {
   const auto first = block.bearings.first_round();
   std::vector<uint32_t> queries = CountUpTo(block.queries.size());
   if (!first) return queries;
   const auto floors = block.bearings.first_floors();
-  const std::vector<uint32_t> doubtful = findings.router->Doubtful(*first, floors, findings.probing->rule());
+  const std::vector<uint32_t> doubtful =
+      broadcasts.router->Doubtful(*first, floors, broadcasts.probing->rule());
   const std::vector<bool> may_probe = WhichQueriesProbe(plan, block.queries);
   std::erase_if(queries, [&](uint32_t query) {
     return !IsShort(may_probe[query], floors[query]) && !std::ranges::binary_search(doubtful, query);
@@ -117,12 +120,12 @@ std::vector<uint32_t> ThoseThatGoFurther(const Plan& plan, const Findings& findi
   return queries;
 }
 
-std::vector<uint32_t> ThoseThatLeaveHome(const Plan& plan, const Findings& findings, const HomePasses& home,
-                                         const Block& block) {
+std::vector<uint32_t> ThoseThatLeaveHome(const Plan& plan, const Broadcasts& broadcasts,
+                                         const HomePasses& home, const Block& block) {
   const auto first = block.bearings.first_round();
   std::vector<uint32_t> queries = CountUpTo(block.queries.size());
   const auto is_at_home = [&](uint32_t list) {
-    return std::ranges::all_of(findings.base_deal->PartsOf(list),
+    return std::ranges::all_of(broadcasts.base_deal->PartsOf(list),
                                [&](uint32_t stripe) { return home.Has(stripe / plan.layout().stripes()); });
   };
   if (!first) return queries;
@@ -133,25 +136,26 @@ std::vector<uint32_t> ThoseThatLeaveHome(const Plan& plan, const Findings& findi
   return queries;
 }
 
-Role::Share ShareIn(const Plan& plan, const Step& step, const Findings& findings, const HomePasses& home) {
+Role::Share ShareIn(const Plan& plan, const Step& step, const Broadcasts& broadcasts,
+                    const HomePasses& home) {
   if (plan.layout().passes() <= 1 || step.writes_result() || step.kind() == Step::ANSWER_SAMPLE)
     return Role::kWhole;
-  if (step.kind() == Step::PROBE_FURTHER) return findings.router ? Role::kNarrowed : Role::kWhole;
+  if (step.kind() == Step::PROBE_FURTHER) return broadcasts.router ? Role::kNarrowed : Role::kWhole;
   if (home.Has(step.pass())) return Role::kWhole;
   // Without probes, the first sweep takes each query only to its own list.
   if (!plan.has_approx()) return Role::kNone;
-  // With many probes most queries leave home, and their rows would only swell the carry.
-  const bool few_leave = findings.router && findings.probing->mean_probes() <= kProbesPlannedFor;
+  // With many probes most queries leave home, and their rows would only swell the saved answers.
+  const bool few_leave = broadcasts.router && broadcasts.probing->mean_probes() <= kProbesPlannedFor;
   // The first pass routes all queries.
   return few_leave && step.resumes() ? Role::kNarrowed : Role::kWhole;
 }
 
 // The passes that hold the queries' own lists, and any between those.
-HomePasses HomeOf(const Plan& plan, const Findings& findings, const Selection& queries) {
+HomePasses HomeOf(const Plan& plan, const Broadcasts& broadcasts, const Selection& queries) {
   const auto& ranges = queries.ranges();
   if (plan.layout().passes() <= 1 || ranges.empty()) return {};
-  const auto [first, last] = findings.base_deal->PartsBetween(ranges.begin()->first() >> 32 << 32,
-                                                              ranges.rbegin()->last() | UINT32_MAX);
+  const auto [first, last] = broadcasts.base_deal->PartsBetween(ranges.begin()->first() >> 32 << 32,
+                                                                ranges.rbegin()->last() | UINT32_MAX);
   return {first / plan.layout().stripes(), last / plan.layout().stripes() + 1};
 }
 
@@ -171,16 +175,16 @@ Batch InKeyOrder(const Batch& queries) {
   return std::ranges::is_sorted(order) ? queries : Take(queries, ToArray(std::move(order)));
 }
 
-Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const Selection& queries) {
+Role RoleOf(const Plan& plan, const Task& task, const Broadcasts& broadcasts, const Selection& queries) {
   const uint32_t number = task.step();
-  // Inherited answers are a whole carry, so the step that would make them again is whole too.
+  // Inherited answers are saved whole, so the step that would make them again is whole too.
   const Receipt* inherited = InheritedAnswers(plan, task.index());
   const auto inherits = [&](uint32_t step) {
     return inherited != nullptr && inherited->task().step() == step;
   };
-  Role role{.home = HomeOf(plan, findings, queries)};
+  Role role{.home = HomeOf(plan, broadcasts, queries)};
   const auto share_in = [&](uint32_t step) {
-    return inherits(step) ? Role::kWhole : ShareIn(plan, StepAt(plan, step), findings, role.home);
+    return inherits(step) ? Role::kWhole : ShareIn(plan, StepAt(plan, step), broadcasts, role.home);
   };
   const auto kind_of = [&](uint32_t step) { return StepAt(plan, step).kind(); };
   role.share = share_in(number);
@@ -192,7 +196,7 @@ Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const 
     if (role.is_narrowed_already && role.carries.front() != number - 1) role.carries.push_back(number - 1);
     if (role.is_narrowed_already) return role;
   }
-  // The last whole carry, and then the last narrowed one of each sweep.
+  // The last whole saved answers, and then the last narrowed ones of each sweep.
   for (uint32_t step = number; StepAt(plan, step).resumes();) {
     const Role::Share share = share_in(--step);
     const bool is_last = role.carries.empty() || kind_of(role.carries.front()) != kind_of(step);
@@ -203,7 +207,7 @@ Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const 
   return role;
 }
 
-Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
+Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Broadcasts& broadcasts,
                 const std::vector<Batch>& inputs, Pool& pool) {
   const uint32_t k = NeighboursSought(plan.spec());
   if (role.is_narrowed_already) return NarrowedBlock(*inputs.front(), inputs.back(), k);
@@ -215,19 +219,19 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   Require(block.best.queries() == size, "a block to keep its queries from pass to pass");
 
   const auto merge_those_of = [&](Step::Kind sweep) {
-    for (size_t carry = 1; carry < carries.size(); ++carry) {
-      if (StepAt(plan, role.carries[carry]).kind() != sweep) continue;
-      block.best = MergedWith(block.best, *carries[carry], k);
+    for (size_t saved_answers = 1; saved_answers < carries.size(); ++saved_answers) {
+      if (StepAt(plan, role.carries[saved_answers]).kind() != sweep) continue;
+      block.best = MergedWith(block.best, *carries[saved_answers], k);
     }
   };
   merge_those_of(Step::SCORE);
-  if (findings.router && plan.layout().passes() > 1 && size > 0) {
+  if (broadcasts.router && plan.layout().passes() > 1 && size > 0) {
     if (step.kind() == Step::PROBE_FURTHER) {
       block.bearings = WithFirstFloors(block.bearings, block.best, k, ThresholdsOf(plan, block.queries));
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
-               findings.probing->mean_probes() * size <= MostProbes(plan)) {
-      const auto first =
-          FirstLists(plan, findings, block.queries, OwnListsOf(plan, findings, block.queries, pool), pool);
+               broadcasts.probing->mean_probes() * size <= MostProbes(plan)) {
+      const auto first = FirstLists(plan, broadcasts, block.queries,
+                                    OwnListsOf(plan, broadcasts, block.queries, pool), pool);
       if (first.lists.size() == size && first.lists.values.size() <= MostProbes(plan))
         block.bearings = block.bearings.WithFirstRound(first);
     }
@@ -235,47 +239,47 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   merge_those_of(Step::PROBE_FURTHER);
   if (role.share != Role::kNarrowed) return block;
   const Batch narrowed =
-      Take(AllCarried(block),
-           ToArray(step.kind() == Step::SCORE ? ThoseThatLeaveHome(plan, findings, role.home, block)
-                                              : ThoseThatGoFurther(plan, findings, block)));
+      Take(AllToSave(block),
+           ToArray(step.kind() == Step::SCORE ? ThoseThatLeaveHome(plan, broadcasts, role.home, block)
+                                              : ThoseThatGoFurther(plan, broadcasts, block)));
   block = NarrowedBlock(*narrowed, narrowed, k);
   // The lists are chosen once for all passes, unless only a span of the queries has room for them.
   if (const auto first = block.bearings.first_round();
       first && step.kind() == Step::PROBE_FURTHER && block.queries.size() <= plan.layout().span_rows()) {
     const auto further =
-        FurtherLists(plan, findings, block.queries, *first, block.bearings.first_floors(), 0, pool);
+        FurtherLists(plan, broadcasts, block.queries, *first, block.bearings.first_floors(), 0, pool);
     if (further.size() == block.queries.size()) block.bearings = block.bearings.WithFurther(further);
   }
   return block;
 }
 
-Block Searched(const Plan& plan, const Step& step, const Findings& findings, const Partition& partition,
+Block Searched(const Plan& plan, const Step& step, const Broadcasts& broadcasts, const Partition& partition,
                Block block, std::span<const Candidates> best, const MeetingsByStripe& met) {
   partition.RequireWhole();
   block.best = Concatenate(best);
-  if (findings.router || step.kind() == Step::ANSWER_SAMPLE || block.queries.size() == 0) return block;
+  if (broadcasts.router || step.kind() == Step::ANSWER_SAMPLE || block.queries.size() == 0) return block;
   block.meetings = block.meetings.After(step, met);
   if (step.writes_result()) block.meetings.RequireAll(plan, partition, block.queries);
   return block;
 }
 
-Product CarryOf(const Block& block, const Role& role) {
-  const Batch carry = role.share == Role::kWhole ? WholeCarried(block)
-                      : role.is_narrowed_already ? AnswersCarried(block)
-                                                 : AllCarried(block);
-  return {{Selection::ROWS, KeyedRows(carry)}};
+Product SavedAnswersOf(const Block& block, const Role& role) {
+  const Batch saved_answers = role.share == Role::kWhole ? WholeToSave(block)
+                              : role.is_narrowed_already ? AnswersToSave(block)
+                                                         : AllToSave(block);
+  return {{Selection::ROWS, KeyedRows(saved_answers)}};
 }
 
 Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<Batch>& rows) {
   const uint32_t k = NeighboursSought(plan.spec());
   Block block = WholeBlock({}, *rows.front());
-  for (size_t carry = 1; carry < rows.size() && block.best.queries() > 0; ++carry) {
-    if (inherited.carries(static_cast<int>(carry)).is_further())
+  for (size_t saved_answers = 1; saved_answers < rows.size() && block.best.queries() > 0; ++saved_answers) {
+    if (inherited.carries(static_cast<int>(saved_answers)).is_further())
       block.bearings =
           WithFirstFloors(block.bearings, block.best, k, std::vector(block.best.queries(), kNoFloor));
-    block.best = MergedWith(block.best, *rows[carry], k);
+    block.best = MergedWith(block.best, *rows[saved_answers], k);
   }
-  return WholeCarried(block);
+  return WholeToSave(block);
 }
 
 size_t MostProbes(const Plan& plan) {

@@ -8,7 +8,7 @@
 #include "join/bearings.h"
 #include "join/candidates.h"
 #include "join/meetings.h"
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 #include "plan/plan.pb.h"
 #include "table/rows.h"
 
@@ -57,18 +57,18 @@ struct Role {
 };
 
 // `queries` selects the block's queries.
-Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const Selection& queries);
+Role RoleOf(const Plan& plan, const Task& task, const Broadcasts& broadcasts, const Selection& queries);
 
 // `inputs` ends with the role's carries. Unless the block is narrowed already, it begins with the block's
 // queries, in any order, and their exclusions if the step TakesExclusions.
-Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
+Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Broadcasts& broadcasts,
                 const std::vector<Batch>& inputs, Pool& pool);
 // The block once its spans have found `best` in this step. Throws if the stripes do not add up to the base,
 // or if the step writes the result and a query that does not probe has missed one.
-Block Searched(const Plan& plan, const Step& step, const Findings& findings, const Partition& partition,
+Block Searched(const Plan& plan, const Step& step, const Broadcasts& broadcasts, const Partition& partition,
                Block block, std::span<const Candidates> best, const MeetingsByStripe& met);
 // What a block hands on to its next pass.
-Product CarryOf(const Block& block, const Role& role);
+Product SavedAnswersOf(const Block& block, const Role& role);
 // The whole carry that has the answers of all those that a block inherits. `rows` has those of each.
 Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<Batch>& rows);
 

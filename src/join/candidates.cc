@@ -24,7 +24,7 @@ namespace nearjoin {
 namespace {
 
 // Consecutive candidates of one query.
-struct Run {
+struct CandidateRange {
   uint32_t first;
   uint32_t end;
 };
@@ -45,7 +45,7 @@ class RowRanking {
   }
 
   // Writes the best of both, each once, as far as `out` has room. Returns how many.
-  size_t Unite(std::span<const uint32_t> best, Run run, std::span<uint32_t> out) const {
+  size_t Unite(std::span<const uint32_t> best, CandidateRange run, std::span<uint32_t> out) const {
     size_t count = 0;
     size_t next = 0;
     absl::flat_hash_set<std::string_view> groups(
@@ -122,7 +122,7 @@ Candidates Concatenate(std::span<const Candidates> all) {
 Candidates Merge(const Candidates& known, std::span<const PartialCandidates> found, uint32_t k) {
   std::vector<Batch> batches;
   if (known.size() > 0) batches.push_back(known.rows);
-  std::vector<Run> runs;
+  std::vector<CandidateRange> runs;
   std::vector<uint32_t> query_of_run;
   uint32_t first = known.size();
   for (const auto& [queries, candidates] : found) {

@@ -26,7 +26,7 @@ Batch WithoutSpares(const Batch& chunk) {
 }
 
 // A guess depends only on the two vectors and the centroids, so a shard of just the hits gives a stripe's.
-std::vector<Guess> GuessesAt(const Plan& plan, const Findings& findings, const Rows& queries,
+std::vector<Guess> GuessesAt(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                              std::span<const uint32_t> query_of_hit, const Batch& chunk,
                              std::span<const uint32_t> row_of_hit, Pool& pool) {
   std::vector<Guess> guesses(row_of_hit.size());
@@ -43,7 +43,7 @@ std::vector<Guess> GuessesAt(const Plan& plan, const Findings& findings, const R
                        .row_before = std::less<>(),
                        .list_of_row = lists,
                        .lists = ListsOf(plan),
-                       .centroids = CentroidsOf(findings.lists().tree())},
+                       .centroids = CentroidsOf(broadcasts.lists().tree())},
                       alone);
     const auto asking = query_of_hit.subspan(first, count);
     Hits hits{.rows = CountUpTo(count)};
@@ -91,9 +91,9 @@ Candidates ChunkAnswers::Add(const Candidates& found, uint32_t k) {
   return best_ = Merge(best_, std::array{PartialCandidates{CountUpTo(found.queries()), found}}, k);
 }
 
-Batch ChunkAnswers::Find(const Plan& plan, const Findings& findings, const Rows& queries, uint32_t k,
+Batch ChunkAnswers::Find(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries, uint32_t k,
                          const Batch& chunk, Pool& pool) {
-  const Rows rows{findings.spiller ? WithoutSpares(chunk) : chunk};
+  const Rows rows{broadcasts.spiller ? WithoutSpares(chunk) : chunk};
   const Floors floors = FloorsOf(Add(Candidates::None(queries.size()), k), k,
                                  std::vector(queries.size(), -std::numeric_limits<double>::infinity()));
   const Candidates best = Add(SearchChunk(plan.spec(), queries, k, floors, rows, pool), k);
@@ -118,10 +118,10 @@ Batch ChunkAnswers::Find(const Plan& plan, const Findings& findings, const Rows&
     hits = Unwrap(hits->AddColumn(hits->num_columns(), name, ToArray(std::move(values))));
   };
   add(Candidates::kList, KeysOf(*labels), ListOfKey);
-  if (findings.spiller)
+  if (broadcasts.spiller)
     add(Candidates::kTwinList, KeysOf(*labels), [](uint64_t key) -> uint32_t { return TwinOfKey(key).list; });
-  if (Sieves(plan, findings.lists())) {
-    const auto guesses = GuessesAt(plan, findings, queries, query_of_hit, rows.batch, row_of_hit, pool);
+  if (Sieves(plan, broadcasts.lists())) {
+    const auto guesses = GuessesAt(plan, broadcasts, queries, query_of_hit, rows.batch, row_of_hit, pool);
     add(Candidates::kEstimate, guesses, &Guess::estimate);
     add(Candidates::kDeviation, guesses, &Guess::deviation);
   }

@@ -12,8 +12,8 @@ class ChunkAnswers {
   // Returns the rows of a listed chunk that may be among the base's best, each under its query's key. It
   // leaves out those that k rows of earlier chunks beat, which changes no merged answer. All calls have the
   // same queries and k, on any thread.
-  Batch Find(const Plan& plan, const Findings& findings, const Rows& queries, uint32_t k, const Batch& chunk,
-             Pool& pool);
+  Batch Find(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries, uint32_t k,
+             const Batch& chunk, Pool& pool);
 
  private:
   // Returns the best of all chunks so far.

@@ -32,11 +32,11 @@ constexpr double kGrowthOfHolders = 4;
 // A small key's list may lie across the end of a stripe.
 constexpr size_t kFirstWidthByKey = 2;
 
-// Sends the party to every stripe of the pass.
-Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
+// Sends the subset to every stripe of the pass.
+Round VisitAll(const Layout& layout, uint32_t pass, QuerySubset subset) {
   // Starting with one of thousands would take dozens of round trips.
   Round round{.widens = true, .first_width = 1 + layout.stripes() / 128};
-  const auto shared = std::make_shared<const Party>(std::move(party));
+  const auto shared = std::make_shared<const QuerySubset>(std::move(subset));
   for (uint32_t index = 0; index < layout.stripes(); ++index)
     round.visits.push_back({pass * layout.stripes() + index, shared, /*may_sketch=*/true});
   return round;
@@ -54,31 +54,31 @@ Round ForElevators(Round round, const Layout& layout, size_t queries) {
   return round;
 }
 
-// A party for each stripe of one pass.
-class Parties {
+// A subset for each stripe of one pass.
+class Subsets {
  public:
-  Parties(const Layout& layout, uint32_t pass)
-      : first_stripe_(pass * layout.stripes()), parties_(layout.stripes()) {}
+  Subsets(const Layout& layout, uint32_t pass)
+      : first_stripe_(pass * layout.stripes()), subsets_(layout.stripes()) {}
 
   // Null for a stripe of another pass.
-  Party* At(uint32_t stripe) {
-    return stripe - first_stripe_ < parties_.size() ? &parties_[stripe - first_stripe_] : nullptr;
+  QuerySubset* At(uint32_t stripe) {
+    return stripe - first_stripe_ < subsets_.size() ? &subsets_[stripe - first_stripe_] : nullptr;
   }
   void Add(uint32_t stripe, uint32_t query) {
-    if (Party* party = At(stripe)) party->queries.push_back(query);
+    if (QuerySubset* subset = At(stripe)) subset->queries.push_back(query);
   }
   void Invert() {
-    for (Party& party : parties_) party.all_but = !party.all_but;
+    for (QuerySubset& subset : subsets_) subset.all_but = !subset.all_but;
   }
 
-  // Sends each stripe its own party, unless that is empty. `all` is the number of queries.
+  // Sends each stripe its own subset, unless that is empty. `all` is the number of queries.
   Round ToRound(size_t all, Visit::Place place = Visit::kAnywhere) && {
     Round round;
-    for (uint32_t index = 0; index < parties_.size(); ++index) {
-      Party& party = parties_[index];
-      if (party.queries.size() == (party.all_but ? all : 0)) continue;
+    for (uint32_t index = 0; index < subsets_.size(); ++index) {
+      QuerySubset& subset = subsets_[index];
+      if (subset.queries.size() == (subset.all_but ? all : 0)) continue;
       round.visits.push_back({.stripe = first_stripe_ + index,
-                              .party = std::make_shared<const Party>(std::move(party)),
+                              .subset = std::make_shared<const QuerySubset>(std::move(subset)),
                               .place = place});
     }
     return round;
@@ -86,18 +86,18 @@ class Parties {
 
  private:
   uint32_t first_stripe_;
-  std::vector<Party> parties_;
+  std::vector<QuerySubset> subsets_;
 };
 
 enum Stage { kFirst, kUnprobed, kFurther };
 
-void AddProbe(Party& party, uint32_t query, uint32_t list) {
-  if (party.queries.empty() || party.queries.back() != query) {
-    party.queries.push_back(query);
-    party.probes.offsets.push_back(party.probes.offsets.back());
+void AddProbe(QuerySubset& subset, uint32_t query, uint32_t list) {
+  if (subset.queries.empty() || subset.queries.back() != query) {
+    subset.queries.push_back(query);
+    subset.probes.offsets.push_back(subset.probes.offsets.back());
   }
-  party.probes.values.push_back(list);
-  ++party.probes.offsets.back();
+  subset.probes.values.push_back(list);
+  ++subset.probes.offsets.back();
 }
 
 // Takes the queries that may probe to the stripes with their lists. If rows spill, each stripe hears of all
@@ -112,25 +112,25 @@ Round VisitLists(const Layout& layout, uint32_t pass, const Deal* deal, const Ra
   if (deal == nullptr) {
     if (stage == kFirst && std::ranges::count(may_probe, false) == 0)
       return VisitAll(layout, pass, {.all_but = true, .probes = probes});
-    Party party;
+    QuerySubset subset;
     for (uint32_t query = 0; query < probes.size(); ++query) {
-      for (const uint32_t list : lists_of(query)) AddProbe(party, query, list);
+      for (const uint32_t list : lists_of(query)) AddProbe(subset, query, list);
     }
-    return party.queries.empty() ? Round() : VisitAll(layout, pass, std::move(party));
+    return subset.queries.empty() ? Round() : VisitAll(layout, pass, std::move(subset));
   }
-  Parties at_home(layout, pass);
-  Parties others(layout, pass);
+  Subsets at_home(layout, pass);
+  Subsets others(layout, pass);
   for (uint32_t query = 0; query < probes.size(); ++query) {
     for (const uint32_t list : lists_of(query)) {
       if (list >= Probes::kMet) continue;
       for (const uint32_t stripe : deal->PartsOf(list)) {
-        Party* party = (!homes.empty() && stripe == homes[query] ? at_home : others).At(stripe);
-        if (party == nullptr) continue;
+        QuerySubset* subset = (!homes.empty() && stripe == homes[query] ? at_home : others).At(stripe);
+        if (subset == nullptr) continue;
         if (!spills) {
-          AddProbe(*party, query, list);
-        } else if (party->queries.empty() || party->queries.back() != query) {
-          party->queries.push_back(query);
-          party->probes.Append(probes[query]);
+          AddProbe(*subset, query, list);
+        } else if (subset->queries.empty() || subset->queries.back() != query) {
+          subset->queries.push_back(query);
+          subset->probes.Append(probes[query]);
         }
       }
     }
@@ -152,10 +152,10 @@ Ragged<uint32_t> AfterThoseMet(const Ragged<uint32_t>& met, const Ragged<uint32_
   return all;
 }
 
-// Adds a party that meets every row.
-Round WithEverywhere(Round round, const Layout& layout, uint32_t pass, Party party) {
-  if (party.queries.empty()) return round;
-  const Round everywhere = VisitAll(layout, pass, std::move(party));
+// Adds a subset that meets every row.
+Round WithEverywhere(Round round, const Layout& layout, uint32_t pass, QuerySubset subset) {
+  if (subset.queries.empty()) return round;
+  const Round everywhere = VisitAll(layout, pass, std::move(subset));
   round.visits.insert(round.visits.end(), everywhere.visits.begin(), everywhere.visits.end());
   round.widens = true;
   round.first_width = everywhere.first_width;
@@ -196,9 +196,9 @@ class HomeFirst final : public Itinerary {
 
   Round RoundAt(uint32_t round, const Floors& /*floors*/, Pool& /*pool*/) const override {
     const bool goes_elsewhere = round > 0 || has_been_home_;
-    Parties parties = homes_;
-    if (goes_elsewhere) parties.Invert();
-    Round visits = std::move(parties).ToRound(queries_);
+    Subsets subsets = homes_;
+    if (goes_elsewhere) subsets.Invert();
+    Round visits = std::move(subsets).ToRound(queries_);
     // On data without clusters the home's floors are no better than any stripe's, so start with few visits.
     visits.widens = goes_elsewhere;
     visits.first_width = kWidthAfterHome;
@@ -208,7 +208,7 @@ class HomeFirst final : public Itinerary {
 
  private:
   size_t queries_;
-  Parties homes_;
+  Subsets homes_;
   uint32_t rounds_;
   bool has_been_home_;
 };
@@ -223,7 +223,7 @@ class ByKey final : public Itinerary {
     const auto keys = KeysOf(*journey.queries.batch);
     // Blocks start at different stripes, so that all holders have work.
     const uint64_t start = Hash(journey.queries.positions().front()) % layout.stripes();
-    std::vector<Parties> rounds;
+    std::vector<Subsets> rounds;
     std::vector<uint32_t> stripes;
     for (uint32_t query = 0; query < keys.size(); ++query) {
       stripes.clear();
@@ -238,7 +238,7 @@ class ByKey final : public Itinerary {
           rounds[round].Add(stripes[(start + met) % stripes.size()], query);
       }
     }
-    for (Parties& parties : rounds) rounds_.push_back(std::move(parties).ToRound(keys.size()));
+    for (Subsets& subsets : rounds) rounds_.push_back(std::move(subsets).ToRound(keys.size()));
   }
 
   uint32_t rounds() const override { return rounds_.size(); }
@@ -258,19 +258,19 @@ class Probed final : public Itinerary {
       : plan_(journey.plan),
         layout_(journey.plan.layout()),
         pass_(journey.step.pass()),
-        findings_(journey.findings),
+        broadcasts_(journey.broadcasts),
         partition_(std::move(journey.partition)),
         queries_(std::move(journey.queries)),
         may_probe_(WhichQueriesProbe(journey.plan, queries_)),
-        own_lists_(OwnListsOf(plan_, findings_, queries_, pool)),
+        own_lists_(OwnListsOf(plan_, broadcasts_, queries_, pool)),
         bearings_(std::move(journey.bearings)) {
     auto first = bearings_.first_round();
-    first_ = first ? *std::move(first) : FirstLists(plan_, findings_, queries_, own_lists_, pool);
+    first_ = first ? *std::move(first) : FirstLists(plan_, broadcasts_, queries_, own_lists_, pool);
     queries_.batch = queries_.batch->Slice(0, static_cast<int64_t>(first_.lists.size()));
     bearings_ = bearings_.Slice(0, queries_.size());
     if (journey.step.kind() == Step::SCORE) stages_ = {kFirst, kUnprobed};
     const bool has_all_answers = journey.step.kind() == Step::PROBE_FURTHER || layout_.passes() == 1;
-    if (has_all_answers && (MayRunShort(plan_) || ivf::MayProbeFurther(findings_.probing->rule())))
+    if (has_all_answers && (MayRunShort(plan_) || ivf::MayProbeFurther(broadcasts_.probing->rule())))
       stages_.push_back(kFurther);
   }
 
@@ -286,12 +286,12 @@ class Probed final : public Itinerary {
         bearings_.first_floors().empty() ? floors.merits() : bearings_.first_floors();
     auto known = bearings_.further();
     const Ragged<uint32_t> further =
-        known ? *std::move(known) : FurtherLists(plan_, findings_, queries_, first_, merits, rest, pool);
-    Party short_ones;
+        known ? *std::move(known) : FurtherLists(plan_, broadcasts_, queries_, first_, merits, rest, pool);
+    QuerySubset short_ones;
     for (uint32_t query = rest; query < further.size(); ++query) {
       if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
     }
-    Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
+    Round round = Route(broadcasts_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
     NoteShortcut("second round", !further.values.empty());
     if (further.size() < queries_.size()) round.rest = further.size();
     round.rests_on_floors = bearings_.first_floors().empty();
@@ -303,17 +303,18 @@ class Probed final : public Itinerary {
 
  private:
   Round RoundOfUnprobed() const {
-    Party party;
+    QuerySubset subset;
     for (uint32_t query = 0; query < queries_.size(); ++query) {
-      if (!may_probe_[query]) party.queries.push_back(query);
+      if (!may_probe_[query]) subset.queries.push_back(query);
     }
-    return WithAllRows({}, std::move(party));
+    return WithAllRows({}, std::move(subset));
   }
 
-  Round WithAllRows(Round round, Party party) const {
-    for (const uint32_t query : party.queries) round.dues.everywhere += Hash(queries_.positions()[query]);
-    const size_t queries = party.queries.size();
-    return ForElevators(WithEverywhere(std::move(round), layout_, pass_, std::move(party)), layout_, queries);
+  Round WithAllRows(Round round, QuerySubset subset) const {
+    for (const uint32_t query : subset.queries) round.dues.everywhere += Hash(queries_.positions()[query]);
+    const size_t queries = subset.queries.size();
+    return ForElevators(WithEverywhere(std::move(round), layout_, pass_, std::move(subset)), layout_,
+                        queries);
   }
 
   // A block of near queries is at home where its keys lie. Other queries are so with their nearest lists.
@@ -330,7 +331,7 @@ class Probed final : public Itinerary {
 
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
     const Deal* deal = partition_->deal();
-    Round round = VisitLists(layout_, pass_, deal, probes, may_probe_, stage, findings_.spiller != nullptr,
+    Round round = VisitLists(layout_, pass_, deal, probes, may_probe_, stage, broadcasts_.spiller != nullptr,
                              stage == kFirst && deal != nullptr ? Homes(*deal) : std::vector<uint32_t>());
     const StripeRange stripes{pass_ * layout_.stripes(), layout_.stripes()};
     for (size_t query = 0; query < probes.size(); ++query) {
@@ -343,7 +344,7 @@ class Probed final : public Itinerary {
   const Plan& plan_;
   const Layout& layout_;
   uint32_t pass_;
-  Findings findings_;
+  Broadcasts broadcasts_;
   std::shared_ptr<const Partition> partition_;
   Rows queries_;
   std::vector<bool> may_probe_;
@@ -359,19 +360,19 @@ class Sampled final : public Itinerary {
  public:
   Sampled(const Journey& journey, Pool& pool) {
     const JobSpec& spec = journey.plan.spec();
-    const StoredLists& stored = journey.findings.trained->stored();
+    const StoredLists& stored = journey.broadcasts.trained->stored();
     const auto keys = KeysOf(*journey.queries.batch);
     std::vector<uint32_t> calibrating;
     for (uint32_t query = 0; query < keys.size(); ++query) {
       if (!IsHeldOut(journey.plan, keys[query])) calibrating.push_back(query);
     }
     const Ragged<uint32_t> probes =
-        ivf::Router(journey.findings.packed_lists(), MetricOf(spec), /*spread_weight=*/0)
+        ivf::Router(journey.broadcasts.packed_lists(), MetricOf(spec), /*spread_weight=*/0)
             .Surround(journey.queries.vectors(), calibrating, RowsToMeet(spec, stored),
                       ExpectedMatches(journey.plan.base()), pool,
-                      journey.findings.spiller ? ivf::SpilledBreadthFor(spec.recall()) : 1);
+                      journey.broadcasts.spiller ? ivf::SpilledBreadthFor(spec.recall()) : 1);
     std::vector<bool> is_surrounded(keys.size());
-    Party others;
+    QuerySubset others;
     for (uint32_t query = 0; query < keys.size(); ++query) {
       is_surrounded[query] = !probes[query].empty();
       if (!is_surrounded[query]) others.queries.push_back(query);
@@ -379,7 +380,7 @@ class Sampled final : public Itinerary {
     const Layout& layout = journey.plan.layout();
     const uint32_t pass = journey.step.pass();
     round_ = WithEverywhere(VisitLists(layout, pass, journey.partition->deal(), probes, is_surrounded, kFirst,
-                                       journey.findings.spiller != nullptr),
+                                       journey.broadcasts.spiller != nullptr),
                             layout, pass, std::move(others));
     round_.least_growth = kGrowthOfSample;
     round_ = ForElevators(std::move(round_), layout, keys.size());
@@ -404,7 +405,7 @@ bool RulesOutRows(const Plan& plan) { return NarrowsIndex(plan) || !AllowsAllPai
 
 }  // namespace
 
-std::vector<uint32_t> Party::Members(size_t all) const {
+std::vector<uint32_t> QuerySubset::Members(size_t all) const {
   if (!all_but) return queries;
   std::vector<uint32_t> members;
   members.reserve(all - queries.size());
@@ -424,19 +425,19 @@ std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries) {
   return probes;
 }
 
-ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Rows& queries,
+ivf::FirstRound FirstLists(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                            std::span<const uint32_t> own_lists, Pool& pool) {
   ivf::FirstRound first =
-      findings.router->Probe(queries.vectors(), findings.probing->rule(), pool, MostProbes(plan));
+      broadcasts.router->Probe(queries.vectors(), broadcasts.probing->rule(), pool, MostProbes(plan));
   const size_t nearest = first.lists.values.size();
-  first.AddOwnLists(own_lists, findings.spiller != nullptr);
+  first.AddOwnLists(own_lists, broadcasts.spiller != nullptr);
   NoteShortcut("own list", first.lists.values.size() > nearest);
   return first;
 }
 
-std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries,
+std::vector<uint32_t> OwnListsOf(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                                  Pool& pool) {
-  if (!plan.layout().groups_queries()) return OwnLists(plan, queries.vectors(), findings, pool);
+  if (!plan.layout().groups_queries()) return OwnLists(plan, queries.vectors(), broadcasts, pool);
   std::vector<uint32_t> lists(queries.size());
   std::ranges::transform(KeysOf(*queries.batch), lists.begin(), ListOfKey);
   return lists;
@@ -444,7 +445,7 @@ std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, con
 
 bool MayRunShort(const Plan& plan) { return RulesOutRows(plan) || plan.approx().index().has_drifted(); }
 
-Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
+Ragged<uint32_t> FurtherLists(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                               const ivf::FirstRound& first, std::span<const double> first_floors, size_t from,
                               Pool& pool) {
   constexpr double kUnbeatable = std::numeric_limits<double>::infinity();
@@ -454,13 +455,13 @@ Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const 
   for (size_t query = 0; query < floors.size(); ++query) {
     if (!may_probe[query] || IsShort(may_probe[query], floors[query])) floors[query] = kUnbeatable;
   }
-  return findings.router->ProbeFurther(queries.vectors(), first, floors, findings.probing->rule(), pool,
-                                       MostProbes(plan));
+  return broadcasts.router->ProbeFurther(queries.vectors(), first, floors, broadcasts.probing->rule(), pool,
+                                         MostProbes(plan));
 }
 
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   const Step::Kind kind = journey.step.kind();
-  const bool probes = journey.findings.router && kind != Step::ANSWER_SAMPLE;
+  const bool probes = journey.broadcasts.router && kind != Step::ANSWER_SAMPLE;
   if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS) return std::make_shared<Nowhere>();
   if (probes) return std::make_shared<Probed>(std::move(journey), pool);
   if (kind == Step::ANSWER_SAMPLE && !RulesOutRows(journey.plan) && !UsesQuarter(journey.plan))

@@ -12,16 +12,16 @@
 #include "join/bearings.h"
 #include "join/meetings.h"
 #include "join/tile.pb.h"
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 #include "partition/partition.h"
 #include "table/rows.h"
 
 namespace nearjoin {
 
 // The queries that make a visit.
-struct Party {
+struct QuerySubset {
   std::vector<uint32_t> queries;  // Ascending.
-  bool all_but = false;           // If set, the party is every query except those above.
+  bool all_but = false;           // If set, the subset is every query except those above.
   Ragged<uint32_t> probes;        // The lists that each member probes. If empty, members meet every row.
 
   size_t SizeAmong(size_t all) const { return all_but ? all - queries.size() : queries.size(); }
@@ -30,12 +30,12 @@ struct Party {
 
 struct Visit {
   uint32_t stripe = 0;
-  std::shared_ptr<const Party> party;
-  bool may_sketch = false;  // The party has floors from elsewhere, and no reason to expect rows here.
-  uint64_t name = 0;        // A hash of the stripe and the party, which Span sets.
+  std::shared_ptr<const QuerySubset> subset;
+  bool may_sketch = false;  // The subset has floors from elsewhere, and no reason to expect rows here.
+  uint64_t name = 0;        // A hash of the stripe and the subset, which Span sets.
   // A visit away is quicker with the floors that its round's visits at home give.
   enum Place { kAnywhere, kHome, kAway } place = kAnywhere;
-  uint64_t excluded_bytes = 0;  // Under --exclude, Span sets it for a party that probes.
+  uint64_t excluded_bytes = 0;  // Under --exclude, Span sets it for a subset that probes.
 };
 
 struct Round {
@@ -47,7 +47,7 @@ struct Round {
   double least_growth = 0;  // If it is above the layout's.
   // If not 0, there was room only for the probes of the queries before this one. The others go next.
   size_t rest = 0;
-  // Its parties were chosen by the floors, and would be others once some of its answers are merged.
+  // Its subsets were chosen by the floors, and would be others once some of its answers are merged.
   bool rests_on_floors = false;
   Dues dues;  // Only where queries probe.
 };
@@ -70,7 +70,7 @@ class Itinerary {
 struct Journey {
   const Plan& plan;
   const Step& step;
-  const Findings& findings;
+  const Broadcasts& broadcasts;
   std::shared_ptr<const Partition> partition;
   Rows queries;  // With their keys.
   Bearings bearings;
@@ -81,10 +81,11 @@ std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries);
 
 // The lists of APPROX's first round, which include each query's own. They end where there is no room for
 // more.
-ivf::FirstRound FirstLists(const Plan& plan, const Findings& findings, const Rows& queries,
+ivf::FirstRound FirstLists(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                            std::span<const uint32_t> own_lists, Pool& pool);
 // The queries have their keys.
-std::vector<uint32_t> OwnListsOf(const Plan& plan, const Findings& findings, const Rows& queries, Pool& pool);
+std::vector<uint32_t> OwnListsOf(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
+                                 Pool& pool);
 
 // Whether the job's options, or an index's old counts, may leave a query with fewer than k allowed rows in
 // the lists of --nprobe. It then needs a last round, which a calibrated rule always has.
@@ -98,7 +99,7 @@ inline bool IsShort(bool has_probed, double first_floor) {
 
 // The lists of APPROX's last round. A short query has none, nor has any before `from`. They end where there
 // is no room for more.
-Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
+Ragged<uint32_t> FurtherLists(const Plan& plan, const Broadcasts& broadcasts, const Rows& queries,
                               const ivf::FirstRound& first, std::span<const double> first_floors, size_t from,
                               Pool& pool);
 

@@ -19,10 +19,10 @@ constexpr uint64_t kLargestFirstK = 1024;
 constexpr uint64_t kGrowth = 8;
 
 TileInput SomeOf(const TileInput& tile, std::span<const uint32_t> queries) {
-  Party party{{queries.begin(), queries.end()}};
+  QuerySubset subset{{queries.begin(), queries.end()}};
   for (size_t member = 0; tile.probes.size() > 0 && member < queries.size(); ++member)
-    party.probes.Append(tile.probes[queries[member]]);
-  return TileOf(party, tile.queries, tile.floors);
+    subset.probes.Append(tile.probes[queries[member]]);
+  return TileOf(subset, tile.queries, tile.floors);
 }
 
 uint32_t CountOf(const Candidates& candidates, size_t query) {

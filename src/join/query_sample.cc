@@ -134,22 +134,22 @@ Probing NoRule(std::string reason) {
 }
 
 // Queries without a match say nothing about where the others' matches lie, so there may be no rule.
-std::optional<ProbeRule> RuleFor(const Plan& plan, const Findings& findings, const ivf::Truth& truth,
+std::optional<ProbeRule> RuleFor(const Plan& plan, const Broadcasts& broadcasts, const ivf::Truth& truth,
                                  Pool& pool) {
   const JobSpec& spec = plan.spec();
   ProbeRule rule;
-  rule.set_sampled_rows(RowsToMeet(spec, findings.trained->stored()));
+  rule.set_sampled_rows(RowsToMeet(spec, broadcasts.trained->stored()));
   rule.set_nprobe(spec.nprobe());
   if (spec.nprobe() > 0) return rule;
   if (truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return std::nullopt;
-  return ivf::Calibrate(findings.packed_lists(), MetricOf(spec), truth, spec.recall(), rule, pool);
+  return ivf::Calibrate(broadcasts.packed_lists(), MetricOf(spec), truth, spec.recall(), rule, pool);
 }
 
-ivf::Quality QualityOf(const Plan& plan, const Findings& findings, ivf::Truth truth, const ProbeRule& rule,
-                       Pool& pool) {
+ivf::Quality QualityOf(const Plan& plan, const Broadcasts& broadcasts, ivf::Truth truth,
+                       const ProbeRule& rule, Pool& pool) {
   if (truth.rows.size() + truth.exact_queries == 0) return {};
-  truth.own_lists = OwnLists(plan, truth.queries, findings, pool);
-  return ivf::Evaluate(findings.packed_lists(), MetricOf(plan.spec()), truth, rule, pool);
+  truth.own_lists = OwnLists(plan, truth.queries, broadcasts, pool);
+  return ivf::Evaluate(broadcasts.packed_lists(), MetricOf(plan.spec()), truth, rule, pool);
 }
 
 // A sample of the whole base vouches for its rule, unless that is refuted. A quarter's must be confirmed.
@@ -305,15 +305,15 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
   return Pick(answers, std::move(kept));
 }
 
-Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
+Probing Calibrate(const Plan& plan, const Broadcasts& broadcasts, const Batch& answers, Pool& pool) {
   const ivf::Truth seen = TruthOf(/*held_out=*/false, plan, answers);
-  const std::optional<ProbeRule> rule = RuleFor(plan, findings, seen, pool);
+  const std::optional<ProbeRule> rule = RuleFor(plan, broadcasts, seen, pool);
   if (!rule)
     return NoRule(std::format("matches are too rare to vouch for a recall: {} sampled queries have one",
                               seen.CountMatched()));
   const ivf::Truth measuring = UsesQuarter(plan) ? seen : TruthOf(/*held_out=*/true, plan, answers);
-  const ivf::Quality quality = QualityOf(plan, findings, measuring, *rule, pool);
-  Probing probing = Judged(plan, findings.lists(), *rule, quality);
+  const ivf::Quality quality = QualityOf(plan, broadcasts, measuring, *rule, pool);
+  Probing probing = Judged(plan, broadcasts.lists(), *rule, quality);
   if (!probing.has_rule() || !MayRunShort(plan)) return probing;
   for (const auto& [number, from_lists] : quality.shortfalls) {
     probing.add_doubted_keys(KeysOf(*answers)[measuring.rows[number]]);
@@ -323,18 +323,18 @@ Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answe
   return probing;
 }
 
-Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool) {
+Probing CheckRule(const Plan& plan, const Broadcasts& broadcasts, const Batch& answers, Pool& pool) {
   const ivf::Truth truth = TruthOf(/*held_out=*/true, plan, answers);
-  const ProbeRule& rule = findings.probing->rule();
-  const ivf::Quality quality = QualityOf(plan, findings, truth, rule, pool);
-  const std::optional<ProbeRule> own = RuleFor(plan, findings, truth, pool);
-  const double share = own ? QualityOf(plan, findings, truth, *own, pool).share : quality.share;
+  const ProbeRule& rule = broadcasts.probing->rule();
+  const ivf::Quality quality = QualityOf(plan, broadcasts, truth, rule, pool);
+  const std::optional<ProbeRule> own = RuleFor(plan, broadcasts, truth, pool);
+  const double share = own ? QualityOf(plan, broadcasts, truth, *own, pool).share : quality.share;
   const double wasted_pairs = (quality.share - share) * static_cast<double>(ExpectedMatches(plan.queries()));
   if (!PaysInMethod("trusted quarter",
                     quality.share <= kWastefulFactor * share || wasted_pairs <= kPairsToBeginAgain))
     return NoRule(
         std::format("queries would meet {:.1f} times the rows that they need", quality.share / share));
-  return Judged(plan, findings.lists(), rule, quality);
+  return Judged(plan, broadcasts.lists(), rule, quality);
 }
 
 void ClearDoubts(const Plan& plan, const Probing& probing, const Block& block, Receipt& receipt) {

@@ -45,10 +45,10 @@ Batch AnswersOf(const Plan& plan, const Block& block);
 // Finds the rule from the calibrating queries' answers. The held-out ones measure its recall, or under a
 // quarter the same ones. There is no rule where probing would save nothing or the answers cannot vouch for
 // the recall.
-Probing Calibrate(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
+Probing Calibrate(const Plan& plan, const Broadcasts& broadcasts, const Batch& answers, Pool& pool);
 // Measures the rule from a quarter on the held-out queries. The result has none unless they reach the recall,
 // nor if one from all rows would be quicker by more than it takes to begin again.
-Probing CheckRule(const Plan& plan, const Findings& findings, const Batch& answers, Pool& pool);
+Probing CheckRule(const Plan& plan, const Broadcasts& broadcasts, const Batch& answers, Pool& pool);
 
 // The answers cannot tell which queries will run short, and so meet every row. A finished block reports those
 // of the doubted queries that have their true scores, and the job's recall counts them as whole.

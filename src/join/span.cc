@@ -17,29 +17,29 @@
 namespace nearjoin {
 namespace {
 
-double ProbesOfQuery(const Plan& plan, const Step& step, const Findings& findings) {
+double ProbesOfQuery(const Plan& plan, const Step& step, const Broadcasts& broadcasts) {
   // A span whose queries probe still more is cut short.
-  if (findings.router) return 1.1 * findings.probing->mean_probes();
+  if (broadcasts.router) return 1.1 * broadcasts.probing->mean_probes();
   // A query that meets every row of a large key probes each of that key's lists.
   if (!plan.approx().large_keys().empty()) return plan.approx().lists();
   return step.kind() == Step::ANSWER_SAMPLE ? ivf::kMostSurrounding * plan.approx().lists() : 0;
 }
 
-size_t MostQueries(const Plan& plan, const Step& step, const Findings& findings) {
+size_t MostQueries(const Plan& plan, const Step& step, const Broadcasts& broadcasts) {
   const double planned = SpanRowsIn(plan, step.kind());
   return static_cast<size_t>(
-      std::min(planned, std::ceil(MostProbes(plan) / std::max(1.0, ProbesOfQuery(plan, step, findings)))));
+      std::min(planned, std::ceil(MostProbes(plan) / std::max(1.0, ProbesOfQuery(plan, step, broadcasts)))));
 }
 
 void NameVisits(Round& round) {
-  const Party* named = nullptr;
+  const QuerySubset* named = nullptr;
   uint64_t name = 0;
   for (Visit& visit : round.visits) {
-    if (const Party& party = *visit.party; std::exchange(named, &party) != &party) {
-      name = (party.all_but ? 1 : 0) + (party.probes.size() > 0 ? 2 : 0);
+    if (const QuerySubset& subset = *visit.subset; std::exchange(named, &subset) != &subset) {
+      name = (subset.all_but ? 1 : 0) + (subset.probes.size() > 0 ? 2 : 0);
       for (const auto bytes :
-           {std::as_bytes(std::span(party.queries)), std::as_bytes(std::span(party.probes.offsets)),
-            std::as_bytes(std::span(party.probes.values))})
+           {std::as_bytes(std::span(subset.queries)), std::as_bytes(std::span(subset.probes.offsets)),
+            std::as_bytes(std::span(subset.probes.values))})
         name = Checksum({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, name);
     }
     visit.name = Hash(visit.stripe, name);
@@ -49,7 +49,7 @@ void NameVisits(Round& round) {
 void WeighExclusions(const Rows& queries, Round& round) {
   const auto bytes = BytesOfEachRow(*KeepColumns(queries.batch, queries.batch->num_columns() - 1, 1));
   for (Visit& visit : round.visits) {
-    for (const uint32_t query : visit.party->queries) visit.excluded_bytes += bytes[query];
+    for (const uint32_t query : visit.subset->queries) visit.excluded_bytes += bytes[query];
   }
 }
 
@@ -62,23 +62,23 @@ bool RouteAlike(const Plan& plan, const Partition& one, const Partition& other) 
   return true;
 }
 
-Span::Span(const Plan& plan, const Step& step, const Findings& findings,
+Span::Span(const Plan& plan, const Step& step, const Broadcasts& broadcasts,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : plan_(&plan),
       stripes_{step.pass() * plan.layout().stripes(), plan.layout().stripes()},
       neighbours_(NeighboursIn(plan, step.kind())),
       // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
-      spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
+      spare_(broadcasts.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
       is_last_search_(step.writes_result()),
       partition_(std::move(partition)) {
-  if (findings.router && step.kind() != Step::ANSWER_SAMPLE) dues_.emplace();
-  if (dues_ && findings.probing->rule().has_margin()) margin_ = findings.probing->rule().margin();
+  if (broadcasts.router && step.kind() != Step::ANSWER_SAMPLE) dues_.emplace();
+  if (dues_ && broadcasts.probing->rule().has_margin()) margin_ = broadcasts.probing->rule().margin();
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
-  const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
+  const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, broadcasts)));
   Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(offered));
-  itinerary_ =
-      MakeItinerary({plan, step, findings, partition_, {keyed}, block.bearings.Slice(first, offered)}, pool);
+  itinerary_ = MakeItinerary(
+      {plan, step, broadcasts, partition_, {keyed}, block.bearings.Slice(first, offered)}, pool);
   const size_t count = itinerary_->TakenOf(offered);
   keyed = keyed->Slice(0, static_cast<int64_t>(count));
   queries_ = QueriesOfTile(plan.spec(), {keyed});
@@ -94,15 +94,15 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   std::vector<PartialCandidates> found;
   uint64_t all_ids = BytesOfIds(best_);
   uint64_t most_ids = all_ids;
-  for (const auto& [party, candidates, stripe, fingerprint] : results) {
+  for (const auto& [subset, candidates, stripe, fingerprint] : results) {
     Require(!stripe || fingerprint == partition_->fingerprints().at(*stripe),
             "all workers to cut the base alike");
     // Its holder may then have stopped early.
     if (AreCrowded(*plan_, size(), candidates, share_of_room_))
-      throw CrowdedError(queries_, party->Members(size()), candidates);
+      throw CrowdedError(queries_, subset->Members(size()), candidates);
     all_ids += BytesOfIds(candidates);
     most_ids = std::max(most_ids, BytesOfIds(candidates));
-    if (candidates.size() > 0) found.push_back({party->Members(size()), candidates});
+    if (candidates.size() > 0) found.push_back({subset->Members(size()), candidates});
   }
   Span merged = *this;
   if (found.empty()) return merged;
@@ -144,9 +144,9 @@ void Span::RequireAnswered(const MeetingsByStripe& met) const {
   if (dues_) dues_->RequireMet(met, *partition_, stripes_);
 }
 
-TileInput Span::TileFor(const Party& party) const {
-  TileInput tile = TileOf(party, queries_, floors_);
-  if (margin_) tile.floors = WithSieve(std::move(tile.floors), party.Members(size()));
+TileInput Span::TileFor(const QuerySubset& subset) const {
+  TileInput tile = TileOf(subset, queries_, floors_);
+  if (margin_) tile.floors = WithSieve(std::move(tile.floors), subset.Members(size()));
   return tile;
 }
 
@@ -160,21 +160,21 @@ Floors Span::WithSieve(Floors floors, std::span<const uint32_t> members) const {
   return floors;
 }
 
-uint64_t Span::SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const {
+uint64_t Span::SumOfSettled(const QuerySubset& subset, std::span<const uint32_t> doubted) const {
   const auto positions = queries_.positions();
   uint64_t sum = 0;
-  for (const uint32_t query : party.queries) sum += Hash(positions[query]);
-  if (party.all_but) sum = sum_of_positions_ - sum;
+  for (const uint32_t query : subset.queries) sum += Hash(positions[query]);
+  if (subset.all_but) sum = sum_of_positions_ - sum;
   if (doubted.empty()) return sum;
-  const std::vector<uint32_t> members = party.Members(size());
+  const std::vector<uint32_t> members = subset.Members(size());
   for (const uint32_t place : doubted) sum -= Hash(positions[members.at(place)]);
   return sum;
 }
 
-TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) {
-  if (party.SizeAmong(queries.size()) == queries.size()) return {queries, party.probes, floors};
-  const std::vector<uint32_t> members = party.Members(queries.size());
-  return {{Pick(queries.batch, members)}, party.probes, FloorsAt(members, floors)};
+TileInput TileOf(const QuerySubset& subset, const Rows& queries, const Floors& floors) {
+  if (subset.SizeAmong(queries.size()) == queries.size()) return {queries, subset.probes, floors};
+  const std::vector<uint32_t> members = subset.Members(queries.size());
+  return {{Pick(queries.batch, members)}, subset.probes, FloorsAt(members, floors)};
 }
 
 Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors) {

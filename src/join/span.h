@@ -14,9 +14,9 @@
 
 namespace nearjoin {
 
-// What a stripe found for a party.
+// What a stripe found for a subset.
 struct VisitResult {
-  std::shared_ptr<const Party> party;
+  std::shared_ptr<const QuerySubset> subset;
   Candidates candidates;
   std::optional<uint32_t> stripe;  // None for a waypoint's answers.
   uint64_t fingerprint = 0;        // Of what its holder searched.
@@ -34,8 +34,8 @@ struct Waypoint {
   Candidates best;
 };
 
-// The party's share of some queries and their floors.
-TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors);
+// The subset's share of some queries and their floors.
+TileInput TileOf(const QuerySubset& subset, const Rows& queries, const Floors& floors);
 Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors);
 
 // Whether both send each list's probes to the same stripes.
@@ -44,7 +44,7 @@ bool RouteAlike(const Plan& plan, const Partition& one, const Partition& other);
 class Span {
  public:
   // Takes as many of the block's queries from `first` on as memory allows. The plan outlives the span.
-  Span(const Plan& plan, const Step& step, const Findings& findings,
+  Span(const Plan& plan, const Step& step, const Broadcasts& broadcasts,
        std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool);
 
   size_t size() const { return queries_.size(); }
@@ -62,10 +62,10 @@ class Span {
   Span Under(std::shared_ptr<const Partition> partition) const;
   // Once the search is over. Throws if its queries probe, and these are not the meetings of all its rounds.
   void RequireAnswered(const MeetingsByStripe& met) const;
-  TileInput TileFor(const Party& party) const;
+  TileInput TileFor(const QuerySubset& subset) const;
   Floors FloorsFor(std::span<const uint32_t> members) const;
-  // The SumOfPositions of the party's members, but for those at the `doubted` places.
-  uint64_t SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const;
+  // The SumOfPositions of the subset's members, but for those at the `doubted` places.
+  uint64_t SumOfSettled(const QuerySubset& subset, std::span<const uint32_t> doubted) const;
 
  private:
   Floors WithSieve(Floors floors, std::span<const uint32_t> members) const;

@@ -94,7 +94,7 @@ uint64_t PairsWithDirection(uint64_t pairs, const Matrix& queries, Metric metric
 
 }  // namespace
 
-std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Broadcasts& broadcasts,
                                      std::span<const RowSlice> slot) {
   std::vector<Matrix> pieces;
   std::vector<uint64_t> keys;
@@ -107,8 +107,8 @@ std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
   const kernel::Vectors vectors(pieces);
   if (keys.empty()) return CountUpTo(vectors.rows());
   std::vector<uint32_t> by_list = OrderOf(keys);
-  if (!findings.trained) return by_list;
-  const Matrix centroids = CentroidsOf(findings.lists().tree());
+  if (!broadcasts.trained) return by_list;
+  const Matrix centroids = CentroidsOf(broadcasts.lists().tree());
   std::multimap<double, std::span<const uint32_t>> layers;  // By how far out in its list each lies.
   for (auto first = by_list.begin(), end = first; first != by_list.end(); first = end) {
     const uint32_t list = ListOfKey(keys[*first]);
@@ -126,7 +126,7 @@ std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
 }
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
-               const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces,
+               const std::vector<Batch>& loaded, const Broadcasts& broadcasts, kernel::CommonSpaces& spaces,
                Pool& pool)
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
@@ -170,8 +170,8 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   if (columns_.carried.count > 0) WeighCarriedColumns(loaded, pool);
   if (plan.layout().holds_codes()) {
     Require(Supports(Shortcut::kCodes, plan.spec()), "options that codes support");
-    lists_of_codes_ = findings.trained;
-    input.centroids = CentroidsOf(findings.lists().tree());
+    lists_of_codes_ = broadcasts.trained;
+    input.centroids = CentroidsOf(broadcasts.lists().tree());
     input.list_of_row = list_of_row_ = OfEachKey(loaded, ListOfKey, pool);
     const Snapshot& index = IndexOf(plan)->table();
     coded_shard_ = std::make_unique<CodedShard>(std::move(input),
@@ -186,13 +186,13 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.expected_share =
         ExpectedProbes(plan.spec(), input.lists, plan.approx().likely_probes()) / input.lists;
   }
-  sieves_ = plan.has_approx() && Sieves(plan, findings.lists());
-  if (sieves_) input.centroids = CentroidsOf(findings.lists().tree());
+  sieves_ = plan.has_approx() && Sieves(plan, broadcasts.lists());
+  if (sieves_) input.centroids = CentroidsOf(broadcasts.lists().tree());
   // Under such a threshold, a prefix rules out nearly every row even of the nearest lists.
   if (plan.has_approx() && !sieves_ && plan.spec().nprobe() == 0 &&
-      (HasTightThreshold(plan, findings.lists()) || kernel::AreHitsRare(input)))
+      (HasTightThreshold(plan, broadcasts.lists()) || kernel::AreHitsRare(input)))
     input.expected_share = 1;
-  if (findings.spiller) input.twins = twins_ = OfEachKey(loaded, TwinOfKey, pool);
+  if (broadcasts.spiller) input.twins = twins_ = OfEachKey(loaded, TwinOfKey, pool);
   if (columns_.match_keys.count > 0) {
     key_lists_.emplace(plan, loaded, list_of_row_, pool);
     input.expected_share *= key_lists_->ShareOfOwnKey();

@@ -17,8 +17,8 @@
 #include "join/key_lists.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
+#include "partition/broadcasts.h"
 #include "partition/columns.h"
-#include "partition/findings.h"
 #include "partition/ids.h"
 #include "partition/match_keys.h"
 #include "plan/plan.pb.h"
@@ -47,7 +47,7 @@ struct Scored {
 
 // For a slot's rows. Queries mostly want the inner rows of a list, so those of every list come first, where
 // spare memory has them. Near queries want rows of the same lists, so these share pages of the disk.
-std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Broadcasts& broadcasts,
                                      std::span<const RowSlice> slot);
 
 class Stripe {
@@ -55,7 +55,7 @@ class Stripe {
   // The plan's number of queries changes only the speed. `loaded` has the rows of each slot, WithSpares, and
   // need not outlive the call.
   Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots, const std::vector<Batch>& loaded,
-         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool);
+         const Broadcasts& broadcasts, kernel::CommonSpaces& spaces, Pool& pool);
 
   // For the vectors of its slots. While others keep them, searches fetch none.
   void Borrow(const std::shared_ptr<const LoadedVectors>& values) const;

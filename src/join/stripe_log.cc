@@ -13,11 +13,11 @@ std::shared_ptr<const Stripe> StripePiece::codes() const {
   return codes_;
 }
 
-std::shared_ptr<const Stripe> StripePiece::Code(const Plan& plan, const Findings& findings,
+std::shared_ptr<const Stripe> StripePiece::Code(const Plan& plan, const Broadcasts& broadcasts,
                                                 std::vector<Batch> loaded, kernel::CommonSpaces& spaces,
                                                 Pool& pool) {
   auto codes = std::make_shared<const Stripe>(
-      plan, stripe_, slots_, WithSpares(plan, findings, std::move(loaded)), findings, spaces, pool);
+      plan, stripe_, slots_, WithSpares(plan, broadcasts, std::move(loaded)), broadcasts, spaces, pool);
   const std::lock_guard lock(mutex_);
   return codes_ = std::move(codes);
 }

@@ -31,8 +31,8 @@ class StripePiece {
 
   std::shared_ptr<const Stripe> codes() const;  // Null if it has none.
   // `loaded` has the rows of each slot.
-  std::shared_ptr<const Stripe> Code(const Plan& plan, const Findings& findings, std::vector<Batch> loaded,
-                                     kernel::CommonSpaces& spaces, Pool& pool);
+  std::shared_ptr<const Stripe> Code(const Plan& plan, const Broadcasts& broadcasts,
+                                     std::vector<Batch> loaded, kernel::CommonSpaces& spaces, Pool& pool);
   void DropCodes();
 
  private:

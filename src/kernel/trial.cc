@@ -27,7 +27,7 @@ bool FiltersPoorly(const PreparedShard& shard, const ShardInput& input) {
 std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
   auto shard = std::make_unique<PreparedShard>(input, pool);
   if (shard->preparation.trial && Pays("widening", FiltersPoorly(*shard, input))) {
-    // Searches leave caches that go by berth, and wide codes have other berths, so nothing is kept.
+    // Searches leave caches that go by packed row, and wide codes have other packed rows, so nothing is kept.
     const Preparation wide = shard->preparation.Widened();
     shard.reset();
     shard = std::make_unique<PreparedShard>(input, pool, wide);

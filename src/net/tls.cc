@@ -80,7 +80,7 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
   BIO* bio = NewCiphertextBio();
   SSL_set_bio(ssl, bio, bio);
   if (side == Side::kCaller) {
-    SSL_set_psk_client_callback(ssl, OfferKey);
+    SSL_set_psk_client_callback(ssl, ProposalKey);
     // No authority is trusted, so a callee that shows a certificate in place of the key is refused.
     SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(ssl);
@@ -90,8 +90,8 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
   }
 }
 
-unsigned TlsSession::OfferKey(SSL* ssl, const char* /*hint*/, char* identity, unsigned identity_capacity,
-                              unsigned char* key, unsigned key_capacity) {
+unsigned TlsSession::ProposalKey(SSL* ssl, const char* /*hint*/, char* identity, unsigned identity_capacity,
+                                 unsigned char* key, unsigned key_capacity) {
   const TlsContext& context = static_cast<TlsSession*>(SSL_get_app_data(ssl))->context_;
   if (context.identity_.size() >= identity_capacity) return 0;
   std::memcpy(identity, context.identity_.c_str(), context.identity_.size() + 1);

@@ -67,8 +67,8 @@ class TlsSession {
   void FreeEmptyBuffers();
 
  private:
-  static unsigned OfferKey(ssl_st* ssl, const char* hint, char* identity, unsigned identity_capacity,
-                           unsigned char* key, unsigned key_capacity);
+  static unsigned ProposalKey(ssl_st* ssl, const char* hint, char* identity, unsigned identity_capacity,
+                              unsigned char* key, unsigned key_capacity);
   static unsigned FindKey(ssl_st* ssl, const char* identity, unsigned char* key, unsigned key_capacity);
   void ThrowUnlessWaiting();
 

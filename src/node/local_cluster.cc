@@ -51,7 +51,9 @@ bool IsNodeCommand(const Command& command) {
 fs::path NodeFolder(const LocalNode& node) { return node.command[3]; }
 
 // The folder that the cluster was started in.
-fs::path HomeOf(const LocalCluster& cluster) { return NodeFolder(cluster.nodes.front()).parent_path(); }
+fs::path FolderOfCluster(const LocalCluster& cluster) {
+  return NodeFolder(cluster.nodes.front()).parent_path();
+}
 
 std::optional<LocalCluster> ReadCluster(const fs::path& folder) {
   const fs::path file = folder / kClusterFileName;
@@ -73,9 +75,9 @@ std::optional<LocalCluster> ReadCluster(const fs::path& folder) {
 // Whether the cluster that `folder` describes is still another folder's. A folder that was moved takes its
 // cluster along.
 bool IsCopy(const LocalCluster& cluster, const fs::path& folder) {
-  if (std::error_code gone; fs::equivalent(HomeOf(cluster), folder, gone)) return false;
+  if (std::error_code gone; fs::equivalent(FolderOfCluster(cluster), folder, gone)) return false;
   try {
-    const std::optional<LocalCluster> original = ReadCluster(HomeOf(cluster));
+    const std::optional<LocalCluster> original = ReadCluster(FolderOfCluster(cluster));
     return original && original->address == cluster.address;
   } catch (const std::exception&) {
     return true;  // Such as another user's, which we may not read.
@@ -106,12 +108,12 @@ size_t StopNodes(const LocalCluster& cluster, const fs::path& folder) {
   if (!processes.empty() && IsCopy(cluster, folder)) {
     throw Error(ErrorKind::kUsage,
                 std::format("{} is a copy: the nodes that it names belong to {}", folder.string(),
-                            HomeOf(cluster).string()),
+                            FolderOfCluster(cluster).string()),
                 "to stop them, give that folder as --dir");
   }
   KillProcesses(processes);
   for (const Address& coordinator : ParseAddresses(cluster.address))
-    ForgetCredentials(coordinator, HomeOf(cluster) / kCredentialsFolderName);
+    ForgetCredentials(coordinator, FolderOfCluster(cluster) / kCredentialsFolderName);
   return processes.size();
 }
 

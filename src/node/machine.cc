@@ -21,7 +21,7 @@
 #include "base/arithmetic.h"
 #include "base/error.h"
 #include "base/free_memory.h"
-#include "base/page_run.h"
+#include "base/page_range.h"
 #include "node/cgroup.h"
 #include "store/disk.h"
 #include "store/url.h"
@@ -97,7 +97,7 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
     while (const uint64_t resident = ResidentBytes()) {
       // Pages wait for a slow store's next chunk while there is room, and else for the next pass's stripe.
       const int patience = resident > memory_bytes / 8 * 7 ? 0 : resident > memory_bytes / 2 ? 300 : 10'000;
-      PageRun::ReleaseIdle(std::chrono::milliseconds(patience));
+      PageRange::ReleaseIdle(std::chrono::milliseconds(patience));
       // A pass can load in a tenth of a second.
       TrimIfGrown();
       std::this_thread::sleep_for(std::chrono::milliseconds(20));

@@ -53,13 +53,13 @@ std::vector<T> ValuesAs(const Matrix& vectors) {
 
 }  // namespace
 
-std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings,
+std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Broadcasts& broadcasts,
                                Pool& pool) {
   const bool is_double = (IndexOf(plan) != nullptr ? IndexOf(plan)->table() : plan.base()).is_double();
   std::vector<uint32_t> lists(vectors.rows);
   if (vectors.is_double == is_double || !plan.has_approx()) {
-    if (findings.spiller) return findings.spiller->Assign(vectors, pool).firsts;
-    findings.tree->Assign(vectors, lists, pool);
+    if (broadcasts.spiller) return broadcasts.spiller->Assign(vectors, pool).firsts;
+    broadcasts.tree->Assign(vectors, lists, pool);
     return lists;
   }
   // The two types round differently on the way to a list. A vector that this cast changes has no equal row.
@@ -67,7 +67,7 @@ std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Fi
   for (size_t first = 0; first < vectors.rows; first += step) {
     const Matrix some = vectors.Slice(first, std::min(step, vectors.rows - first));
     const auto assign = [&](const auto& values) {
-      return OwnLists(plan, {values.data(), some.rows, some.dims, is_double}, findings, pool);
+      return OwnLists(plan, {values.data(), some.rows, some.dims, is_double}, broadcasts, pool);
     };
     std::ranges::copy(is_double ? assign(ValuesAs<double>(some)) : assign(ValuesAs<float>(some)),
                       &lists[first]);
@@ -75,14 +75,14 @@ std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Fi
   return lists;
 }
 
-Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
+Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Broadcasts& broadcasts,
                    Pool& pool) {
   std::vector<uint32_t> lists(rows.size());
   if (ListsAreKeys(plan)) {
     const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
   } else {
-    lists = OwnLists(plan, rows.vectors(), findings, pool);
+    lists = OwnLists(plan, rows.vectors(), broadcasts, pool);
   }
   const auto positions = rows.positions();
   std::vector<uint64_t> keys(rows.size());
@@ -90,9 +90,9 @@ Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, c
   return WithKeys(rows.batch, std::move(keys));
 }
 
-Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findings, Pool& pool) {
-  if (!findings.spiller) return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), findings, pool);
-  const auto [firsts, seconds] = findings.spiller->Assign(rows.vectors(), pool);
+Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Broadcasts& broadcasts, Pool& pool) {
+  if (!broadcasts.spiller) return WithListKeys(plan, rows, Columns::OfBase(plan.spec()), broadcasts, pool);
+  const auto [firsts, seconds] = broadcasts.spiller->Assign(rows.vectors(), pool);
   const auto positions = rows.positions();
   std::vector<uint64_t> keys(rows.size());
   for (size_t row = 0; row < keys.size(); ++row)
@@ -102,8 +102,8 @@ Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findi
                                         : originals;
 }
 
-std::vector<Batch> WithSpares(const Plan& plan, const Findings& findings, std::vector<Batch> slots) {
-  if (!findings.spiller || plan.layout().exchanges_base()) return slots;
+std::vector<Batch> WithSpares(const Plan& plan, const Broadcasts& broadcasts, std::vector<Batch> slots) {
+  if (!broadcasts.spiller || plan.layout().exchanges_base()) return slots;
   for (size_t slot = 0, count = slots.size(); slot < count; ++slot) slots.push_back(SparesOf(slots[slot]));
   return slots;
 }

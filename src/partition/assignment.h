@@ -4,25 +4,26 @@
 #include <vector>
 
 #include "kernel/search.h"
+#include "partition/broadcasts.h"
 #include "partition/columns.h"
-#include "partition/findings.h"
 
 namespace nearjoin {
 
 // The own list of each vector: the one that has any equal row of the base, whatever their types. If rows
 // spill, it is the first of their two.
-std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Findings& findings, Pool& pool);
+std::vector<uint32_t> OwnLists(const Plan& plan, const Matrix& vectors, const Broadcasts& broadcasts,
+                               Pool& pool);
 
 // Returns the rows with one more column, which holds the ListKey of each.
-Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
+Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Broadcasts& broadcasts,
                    Pool& pool);
 
 // The same for rows of the base. If they spill and are exchanged, each comes twice.
-Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Findings& findings, Pool& pool);
+Batch BaseWithListKeys(const Plan& plan, const Rows& rows, const Broadcasts& broadcasts, Pool& pool);
 
 // Where spilled rows are not exchanged, a stripe has both lists of each. This then appends its slots again,
 // for the second lists, without copying their values.
-std::vector<Batch> WithSpares(const Plan& plan, const Findings& findings, std::vector<Batch> slots);
+std::vector<Batch> WithSpares(const Plan& plan, const Broadcasts& broadcasts, std::vector<Batch> slots);
 
 // A spilled row's key ends in its twin, in place of half of the hash.
 inline Twin TwinOfKey(uint64_t key) {

@@ -56,8 +56,8 @@ StoredDeal DealByCounts(const Layout& layout, const ListCounts& counts, const De
       counts, kLargestStripeDealt);
 }
 
-StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts) {
-  const auto& sampled = findings.lists().sampled_rows();
+StoredDeal DealEarly(const Plan& plan, const Broadcasts& broadcasts, const ListCounts& first_counts) {
+  const auto& sampled = broadcasts.lists().sampled_rows();
   const double all_sampled = std::reduce(sampled.begin(), sampled.end(), 1.0);
   const double all_counted = std::reduce(first_counts.rows.begin(), first_counts.rows.end(), 1.0);
   double missed = 0;

@@ -1,7 +1,7 @@
 // Deals the base's lists to stripes.
 #pragma once
 
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 
 namespace nearjoin {
 
@@ -9,7 +9,7 @@ namespace nearjoin {
 uint32_t EarlyChunks(const Plan& plan);
 // Cuts the stripes by the counts of those chunks, so that they can fill while the others are read. The deal
 // has no parts if the chunks are unlike the training sample, as in a base that is sorted by topic.
-StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts);
+StoredDeal DealEarly(const Plan& plan, const Broadcasts& broadcasts, const ListCounts& first_counts);
 // The same from the training sample alone, for a base in any order. See Layout::deals_by_sample.
 StoredDeal DealBySample(const Plan& plan, const Lists& lists);
 // Whether every stripe has room for what the tallies of the deal's runs give it.

@@ -11,9 +11,10 @@
 namespace nearjoin {
 namespace {
 
-uint64_t FactorOfLists(const Plan& plan, const Findings& findings) {
-  return StripesAreListed(plan) && findings.hashes.contains(Step::TRAIN) ? findings.hashes.at(Step::TRAIN) | 1
-                                                                         : 1;
+uint64_t FactorOfLists(const Plan& plan, const Broadcasts& broadcasts) {
+  return StripesAreListed(plan) && broadcasts.hashes.contains(Step::TRAIN)
+             ? broadcasts.hashes.at(Step::TRAIN) | 1
+             : 1;
 }
 
 // Queries seek a list only where the deal has it.
@@ -28,11 +29,11 @@ class OfChunks : public Partition {
   std::span<const uint32_t> ChunksOf(uint32_t stripe) const final { return slots_.at(stripe); }
 
  protected:
-  void Assign(const Plan& plan, const Findings& findings, const std::vector<uint32_t>& stripe_of_chunk) {
+  void Assign(const Plan& plan, const Broadcasts& broadcasts, const std::vector<uint32_t>& stripe_of_chunk) {
     slots_.resize(plan.layout().stripes());
     for (uint32_t chunk = 0; const uint32_t stripe : stripe_of_chunk) slots_[stripe].push_back(chunk++);
     const auto of = [&](const std::vector<uint32_t>& chunks) {
-      return FingerprintOfStripe(plan, findings, {}, chunks);
+      return FingerprintOfStripe(plan, broadcasts, {}, chunks);
     };
     std::vector<uint64_t> each(slots_.size());
     std::ranges::transform(slots_, each.begin(), of);
@@ -49,11 +50,11 @@ class OfChunks : public Partition {
 // stripe is a fair sample even of a sorted base.
 class ByChunks final : public OfChunks {
  public:
-  ByChunks(const Plan& plan, const Findings& findings) {
+  ByChunks(const Plan& plan, const Broadcasts& broadcasts) {
     const RowWeights weights(plan);
     std::vector<Weight> chunks;
     for (const RowRange& chunk : plan.chunks()) chunks.push_back(weights.Of(chunk));
-    Assign(plan, findings, DealByWeight(chunks, plan.layout().stripes()));
+    Assign(plan, broadcasts, DealByWeight(chunks, plan.layout().stripes()));
   }
 
   void RequireComplete(uint32_t /*stripe*/, const ListCounts& /*found*/) const override {}
@@ -63,13 +64,13 @@ class ByChunks final : public OfChunks {
 // A stripe is some whole lists, and has rows of every chunk.
 class ByLists final : public Partition {
  public:
-  ByLists(const Plan& plan, const Findings& findings, std::shared_ptr<const Deal> deal)
+  ByLists(const Plan& plan, const Broadcasts& broadcasts, std::shared_ptr<const Deal> deal)
       : deal_(std::move(deal)) {
     const StoredDeal& stored = deal_->stored();
     std::vector<uint64_t> each(stored.fingerprint_of_part().begin(), stored.fingerprint_of_part().end());
-    for (uint64_t& fingerprint : each) fingerprint *= FactorOfLists(plan, findings);
-    Describe(plan, std::move(each), stored.fingerprint() * FactorOfLists(plan, findings),
-             stored.rows() / (findings.spiller ? 2 : 1));
+    for (uint64_t& fingerprint : each) fingerprint *= FactorOfLists(plan, broadcasts);
+    Describe(plan, std::move(each), stored.fingerprint() * FactorOfLists(plan, broadcasts),
+             stored.rows() / (broadcasts.spiller ? 2 : 1));
   }
 
   std::span<const uint32_t> ChunksOf(uint32_t /*stripe*/) const override { return {}; }
@@ -89,8 +90,8 @@ class ByLists final : public Partition {
 // A stripe is some runs of an index. Its chunks are in order, and each lies in one file.
 class ByRuns final : public OfChunks {
  public:
-  ByRuns(const Plan& plan, const Findings& findings)
-      : deal_(std::make_shared<const Deal>(DealOfRuns(plan, findings.lists()))) {
+  ByRuns(const Plan& plan, const Broadcasts& broadcasts)
+      : deal_(std::make_shared<const Deal>(DealOfRuns(plan, broadcasts.lists()))) {
     std::vector<uint32_t> stripes;
     const IndexInput& index = *IndexOf(plan);
     for (int chunk = 0, file = 0; chunk < plan.chunks_size(); ++chunk) {
@@ -99,7 +100,7 @@ class ByRuns final : public OfChunks {
         ++file;
       stripes.push_back(index.stripe_of_run(static_cast<int>(index.run_of_file(file))));
     }
-    Assign(plan, findings, stripes);
+    Assign(plan, broadcasts, stripes);
   }
 
   void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
@@ -127,14 +128,14 @@ uint64_t Partition::RequireWhole() const {
   return whole_;
 }
 
-uint64_t FingerprintOfStripe(const Plan& plan, const Findings& findings, const ListCounts& counts,
+uint64_t FingerprintOfStripe(const Plan& plan, const Broadcasts& broadcasts, const ListCounts& counts,
                              std::span<const uint32_t> chunks) {
   uint64_t sum = StripesAreGathered(plan) ? counts.Fingerprint() : 0;
   for (const uint32_t chunk : chunks) {
     const RowRange& range = plan.chunks(static_cast<int>(chunk));
     sum += Hash(range.first() + range.count()) - Hash(range.first());
   }
-  return sum * FactorOfLists(plan, findings);
+  return sum * FactorOfLists(plan, broadcasts);
 }
 
 bool TakesEveryRow(const Plan& plan) {
@@ -151,11 +152,11 @@ StoredDeal DealOfRuns(const Plan& plan, const Lists& lists) {
   return deal;
 }
 
-std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings) {
-  if (StripesAreRuns(plan)) return std::make_shared<ByRuns>(plan, findings);
-  if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan, findings);
-  const auto& deal = findings.base_deal ? findings.base_deal : findings.early_deal;
-  return deal ? std::make_shared<ByLists>(plan, findings, deal) : nullptr;
+std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Broadcasts& broadcasts) {
+  if (StripesAreRuns(plan)) return std::make_shared<ByRuns>(plan, broadcasts);
+  if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan, broadcasts);
+  const auto& deal = broadcasts.base_deal ? broadcasts.base_deal : broadcasts.early_deal;
+  return deal ? std::make_shared<ByLists>(plan, broadcasts, deal) : nullptr;
 }
 
 }  // namespace nearjoin

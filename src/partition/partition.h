@@ -5,7 +5,7 @@
 #include <span>
 
 #include "exchange/product.h"
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 
 namespace nearjoin {
 
@@ -39,7 +39,7 @@ class Partition {
 
 // Tells a stripe by what it holds: its lists, and either the keys of its rows if it is gathered, or else its
 // chunks. The fingerprints of all stripes add up to that of the base.
-uint64_t FingerprintOfStripe(const Plan& plan, const Findings& findings, const ListCounts& counts,
+uint64_t FingerprintOfStripe(const Plan& plan, const Broadcasts& broadcasts, const ListCounts& counts,
                              std::span<const uint32_t> chunks);
 // Whether the stripes have a row for each position of the base.
 bool TakesEveryRow(const Plan& plan);
@@ -47,8 +47,8 @@ bool TakesEveryRow(const Plan& plan);
 // The deal of a plan for which StripesAreRuns. It has no checksums, and its counts come from the training
 // sample.
 StoredDeal DealOfRuns(const Plan& plan, const Lists& lists);
-// `findings` must include the one that FindingToLoad names. Until they also include that of
-// FindingForStripes, it may be null, and it serves for no check.
-std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings);
+// `broadcasts` must include the one that BroadcastToLoad names. Until they also include that of
+// BroadcastForStripes, it may be null, and it serves for no check.
+std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Broadcasts& broadcasts);
 
 }  // namespace nearjoin

@@ -56,9 +56,9 @@ ProbeRule LikelyRule(const Plan& plan, const Lists& lists) {
 }
 
 // A span's rows count its probes, and its bytes their pairs.
-ListCounts RouteAhead(const Plan& plan, const Findings& findings, const Batch& queries, size_t most_probes,
-                      Pool& pool) {
-  if (!findings.likely_router) return {};
+ListCounts RouteAhead(const Plan& plan, const Broadcasts& broadcasts, const Batch& queries,
+                      size_t most_probes, Pool& pool) {
+  if (!broadcasts.likely_router) return {};
   const double share =
       kRoutedPerWorker * plan.fleet().workers() / std::max<double>(ExpectedMatches(plan.queries()), 1);
   const auto keys = KeysOf(*queries);
@@ -69,7 +69,7 @@ ListCounts RouteAhead(const Plan& plan, const Findings& findings, const Batch& q
   if (rows.empty()) return {};
   const Rows routed{Take(queries, ToArray(std::move(rows)))};
 
-  const Lists& lists = findings.lists();
+  const Lists& lists = broadcasts.lists();
   const ProbeRule rule = LikelyRule(plan, lists);
   const uint32_t stripes = plan.layout().stripes() * plan.layout().passes();
   const double rows_per_sampled = static_cast<double>(ExpectedMatches(plan.base())) /
@@ -79,7 +79,7 @@ ListCounts RouteAhead(const Plan& plan, const Findings& findings, const Batch& q
   std::vector<size_t> last_visitor(stripes, SIZE_MAX);
   for (size_t query = 0; query < routed.size();) {
     const Matrix rest = routed.vectors().Slice(query, routed.size() - query);
-    const Ragged<uint32_t> probes = findings.likely_router->Probe(rest, rule, pool, most_probes).lists;
+    const Ragged<uint32_t> probes = broadcasts.likely_router->Probe(rest, rule, pool, most_probes).lists;
     for (size_t each = 0; each < probes.size(); ++each, ++query) {
       for (const uint32_t list : probes[each]) {
         const uint32_t span = SpanOf(list, stripes, lists);

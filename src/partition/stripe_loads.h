@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 
 namespace nearjoin {
 
@@ -17,8 +17,8 @@ bool RoutesAhead(const Plan& plan);
 ProbeRule LikelyRule(const Plan& plan, const Lists& lists);
 // What a few of these listed queries would cost in each span of consecutive lists. Those of any readers add
 // up, and serve any deal. About `most_probes` are in memory at once.
-ListCounts RouteAhead(const Plan& plan, const Findings& findings, const Batch& queries, size_t most_probes,
-                      Pool& pool);
+ListCounts RouteAhead(const Plan& plan, const Broadcasts& broadcasts, const Batch& queries,
+                      size_t most_probes, Pool& pool);
 std::vector<float> LoadsByRoutes(const Deal& base, const Lists& lists, const ListCounts& routed);
 
 }  // namespace nearjoin

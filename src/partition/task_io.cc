@@ -51,7 +51,7 @@ void RequireRoom(const Plan& plan, const Snapshot& table, const RowRange& range,
 
 bool HasLostItsPlan(Store& store, const Plan& plan) {
   const auto stored = store.Get(JobFile(plan.state_url(), plan.job_id(), kPlanName));
-  return !stored || stored->find(RunIdOf(plan)) == std::string::npos;
+  return !stored || stored->find(JobRunOf(plan)) == std::string::npos;
 }
 
 // The records of a job without a cluster go with its table. A clean-up could then not tell later parts from

@@ -13,7 +13,7 @@ namespace nearjoin {
 namespace {
 
 std::string RunFolder(const Plan& plan, const char* name) {
-  return JobFile(plan.state_url(), plan.job_id(), name) + "/" + RunIdOf(plan);
+  return JobFile(plan.state_url(), plan.job_id(), name) + "/" + JobRunOf(plan);
 }
 
 std::string RevisionFolder(const Plan& plan, const char* name, uint32_t revision) {
@@ -30,20 +30,20 @@ std::string InPartition(const Plan& plan, const std::string& folder) {
 
 }  // namespace
 
-std::string OpeningRunIdOf(const Plan& plan) { return RunIdOf(plan) + "+opening"; }
+std::string OpeningPlanIdOf(const Plan& plan) { return JobRunOf(plan) + "+opening"; }
 
-std::string NextRevisionRunIdOf(const Plan& plan) {
-  if (plan.run_id() == OpeningRunIdOf(plan)) return RunIdOf(plan);
-  return std::format("{}+{}", RunIdOf(plan), plan.revision() + 1);
+std::string NextPlanIdOf(const Plan& plan) {
+  if (plan.run_id() == OpeningPlanIdOf(plan)) return JobRunOf(plan);
+  return std::format("{}+{}", JobRunOf(plan), plan.revision() + 1);
 }
 
 void TakeNextNumber(Plan& plan) {
-  plan.set_run_id(NextRevisionRunIdOf(plan));
-  if (plan.run_id() != RunIdOf(plan)) plan.set_revision(plan.revision() + 1);
+  plan.set_run_id(NextPlanIdOf(plan));
+  if (plan.run_id() != JobRunOf(plan)) plan.set_revision(plan.revision() + 1);
 }
 
 uint32_t RevisionOf(const std::string& run_id) {
-  return std::strtoul(run_id.c_str() + RunIdOf(run_id).size(), nullptr, 10);
+  return std::strtoul(run_id.c_str() + JobRunOf(run_id).size(), nullptr, 10);
 }
 
 void BeginRevision(Plan& plan) {
@@ -52,7 +52,7 @@ void BeginRevision(Plan& plan) {
   plan.clear_heritage();
 }
 
-std::string RunIdOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
+std::string JobRunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
 
 std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
@@ -99,22 +99,22 @@ std::string SkippedFolder(const Plan& plan) {
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();
   if (!plan.side_folder().empty())
-    return std::format("{}/{}/{}", plan.side_folder(), kRunsFolder, RunIdOf(plan));
+    return std::format("{}/{}/{}", plan.side_folder(), kRunsFolder, JobRunOf(plan));
   const std::string beside = LocalStateUrl(plan.spec());
-  return plan.state_url() == beside ? RunFolder(plan, kWorkingFolder) : beside + "-" + RunIdOf(plan);
+  return plan.state_url() == beside ? RunFolder(plan, kWorkingFolder) : beside + "-" + JobRunOf(plan);
 }
 
-std::string PartFolder(const Plan& plan) { return InPartition(plan, delta::DataFolder(RunIdOf(plan))); }
+std::string PartFolder(const Plan& plan) { return InPartition(plan, delta::DataFolder(JobRunOf(plan))); }
 
 std::string CompanionFolder(const Plan& plan) {
-  return InPartition(plan, delta::CompanionFolder(RunIdOf(plan)));
+  return InPartition(plan, delta::CompanionFolder(JobRunOf(plan)));
 }
 
 std::string JobMarkerUrl(const Plan& plan) {
   return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kJobMarkerName);
 }
 
-std::string OffersFolder(const Plan& plan) { return InPartition(plan, plan.spec().out() + "/_offers"); }
+std::string ProposalsFolder(const Plan& plan) { return InPartition(plan, plan.spec().out() + "/_offers"); }
 
 std::string JobMarkersFolder(const Plan& plan) {
   if (!plan.spec().single_file()) return std::format("{}/{}", plan.spec().out(), delta::kCompanionRoot);

@@ -7,17 +7,17 @@
 
 namespace nearjoin {
 
-// To the cluster, a job's opening and each revision of its plan are runs of their own. Their ids add a suffix
-// to the one that names the job's folders and its commit, which RunOf gives.
-std::string OpeningRunIdOf(const Plan& plan);
-std::string NextRevisionRunIdOf(const Plan& plan);
+// A job run is one accepted use of a job's id. Its opening and each revision of its plan have a plan id of
+// their own, which adds a suffix to the name of the job run's folders and commit, which JobRunOf gives.
+std::string OpeningPlanIdOf(const Plan& plan);
+std::string NextPlanIdOf(const Plan& plan);
 void TakeNextNumber(Plan& plan);
 uint32_t RevisionOf(const std::string& run_id);
 // It inherits nothing.
 void BeginRevision(Plan& plan);
-std::string RunIdOf(const std::string& run_id);
-inline std::string RunIdOf(const Plan& plan) { return RunIdOf(plan.run_id()); }
-inline std::string JobOfRunId(const std::string& run) { return run.substr(0, run.rfind('-')); }
+std::string JobRunOf(const std::string& run_id);
+inline std::string JobRunOf(const Plan& plan) { return JobRunOf(plan.run_id()); }
+inline std::string JobOfJobRun(const std::string& run) { return run.substr(0, run.rfind('-')); }
 
 inline constexpr const char* kWorkingFolder = "scratch";
 
@@ -53,6 +53,6 @@ std::string JobMarkersFolder(const Plan& plan);
 // The name alone tells, since Iceberg's removal of orphan files may take any other mark.
 inline bool IsIcebergFolder(const std::string& out) { return out.ends_with(".nearjoin-iceberg"); }
 // Has the offers for the rows of an Iceberg table that the job replaces. See job/iceberg_output.h.
-std::string OffersFolder(const Plan& plan);
+std::string ProposalsFolder(const Plan& plan);
 
 }  // namespace nearjoin

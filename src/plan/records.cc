@@ -14,7 +14,7 @@ namespace nearjoin {
 uint32_t FormatVersionOf(const google::protobuf::Message& record) {
   const auto* kind = record.GetDescriptor();
   if (kind == Outcome::descriptor() || kind == Ending::descriptor()) return kEndingVersion;
-  if (kind == History::descriptor() || kind->name() == "EndedJob" || kind->name() == "ResultOffer")
+  if (kind == History::descriptor() || kind->name() == "EndedJob" || kind->name() == "IcebergProposal")
     return kStatusVersion;
   if (kind->name() == "Verdict") return kVerdictVersion;
   if (kind == IndexManifest::descriptor()) return kIndexVersion;

@@ -22,7 +22,7 @@ inline uint32_t RegionsOf(const Layout& layout) {
 }
 
 // The worker whose cache the stripe was dealt to, if any.
-inline std::string HomeOf(const Layout& layout, uint32_t stripe) {
+inline std::string CacheOwnerOf(const Layout& layout, uint32_t stripe) {
   return layout.homes().empty() ? "" : layout.homes(static_cast<int>(stripe) % layout.homes_size());
 }
 
@@ -58,8 +58,8 @@ inline bool ScansBase(const Plan& plan, const Step& step) {
 // Whether a stripe is searched list by list.
 inline bool StripesUseLists(const Plan& plan) { return plan.has_approx() || plan.layout().holds_codes(); }
 
-// The step whose finding stripes need before they can be built, if any.
-inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
+// The step whose broadcast stripes need before they can be built, if any.
+inline std::optional<uint32_t> BroadcastForStripes(const Plan& plan) {
   if (plan.layout().exchanges_base()) return FindStep(plan, Step::DEAL_BASE);
   return StripesUseLists(plan) ? FindStep(plan, Step::TRAIN) : std::nullopt;
 }
@@ -86,11 +86,11 @@ inline bool StripesAreRuns(const Plan& plan) {
   return IndexOf(plan) != nullptr && !IndexOf(plan)->stripe_of_run().empty();
 }
 
-// The step whose finding stripes need before they can begin to load, if any.
-inline std::optional<uint32_t> FindingToLoad(const Plan& plan) {
+// The step whose broadcast stripes need before they can begin to load, if any.
+inline std::optional<uint32_t> BroadcastToLoad(const Plan& plan) {
   if (StripesAreRuns(plan)) return FindStep(plan, Step::TRAIN);
   if (const auto early = FindStep(plan, Step::DEAL_EARLY)) return early;
-  return FindingForStripes(plan);
+  return BroadcastForStripes(plan);
 }
 
 // Whether holders gather their stripes from the workers that read the base.

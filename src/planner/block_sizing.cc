@@ -71,14 +71,15 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const double shipped = shape.query_bytes() + ExclusionBytes(budget);
   const double tile =
       span * (shipped + 2 * candidates) + 8 * probes + SearchBytes(budget, span, probes, shape.may_sieve);
-  // Parcels that several holders have claimed at once wait to be sent, and a holder takes a tile's queries
-  // from its parcel. Where queries go everywhere, tiles share parcels, and a block keeps its queries packed.
+  // Tile batches that several holders have claimed at once wait to be sent, and a holder takes a tile's
+  // queries from its tile batch. Where queries go everywhere, tiles share tile batches, and a block keeps its
+  // queries packed.
   const bool go_everywhere = shape.lists == 0 && !shape.has_keys;
   const bool share = go_everywhere && layout.copies() == 1 && layout.stripes_per_worker() > 1;
-  const double parcels =
+  const double tile_batches =
       std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / (share ? 4.0 : 2.0) +
       layout.tiles_per_worker() + (go_everywhere ? 1.25 * layout.blocks_per_worker() : 0);
-  const double sending = fleet.workers() > 1 ? parcels * span * shipped : 0;
+  const double sending = fleet.workers() > 1 ? tile_batches * span * shipped : 0;
   // A block that waits for elevators has its queries, their best rows, as many unmerged, and their lists. If
   // rows spill, each visit has all those. While it is gathered, it has its queries twice.
   const double lists =

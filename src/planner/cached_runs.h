@@ -10,17 +10,17 @@
 
 namespace nearjoin {
 
-struct RunHome {
+struct CacheOwner {
   std::string worker;          // Empty for one without a cache.
   std::vector<uint32_t> runs;  // In order.
 };
 
-// The homes share `parts` equal parts in turn. A run leaves the caches that have it only if the homes would
-// otherwise be more than `tolerable_runs` apart.
-std::vector<RunHome> DealToHomes(const IndexInput& index, std::span<const uint64_t> sizes, const Fleet& fleet,
-                                 uint32_t parts, double tolerable_runs);
+// The cache owners share `parts` equal parts in turn. A run leaves the caches that have it only if the cache
+// owners would otherwise be more than `tolerable_runs` apart.
+std::vector<CacheOwner> DealToCacheOwners(const IndexInput& index, std::span<const uint64_t> sizes,
+                                          const Fleet& fleet, uint32_t parts, double tolerable_runs);
 
-// Returns the stripe of each run, and gives the layout its homes and its loans.
+// Returns the stripe of each run, and gives the layout its cache owners and its loans.
 std::vector<uint32_t> DealToCaches(const IndexInput& index, std::span<const uint64_t> sizes,
                                    const Fleet& fleet, Layout& layout);
 

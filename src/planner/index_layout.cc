@@ -42,15 +42,15 @@ std::vector<Weight> WeighRuns(const Plan& plan) {
 }
 
 // The runs are those of `index`, or else equal. A task whose run is beyond them has no home.
-void GiveHomes(const IndexInput& index, uint32_t runs, std::span<const uint32_t> run_of_task,
-               const Fleet& fleet, Step& step) {
+void PreferOwners(const IndexInput& index, uint32_t runs, std::span<const uint32_t> run_of_task,
+                  const Fleet& fleet, Step& step) {
   std::vector<uint64_t> sizes(runs, index.run_of_file().empty() ? 1 : 0);
   for (int file = 0; file < index.run_of_file_size(); ++file)
     sizes[index.run_of_file(file)] += index.bytes_of_file(file);
   std::vector<int> home_of_run(runs);
   step.add_homes();
-  for (const RunHome& home :
-       DealToHomes(index, sizes, fleet, std::min(fleet.workers(), runs), kTolerableRunsOfTasks)) {
+  for (const CacheOwner& home :
+       DealToCacheOwners(index, sizes, fleet, std::min(fleet.workers(), runs), kTolerableRunsOfTasks)) {
     for (const uint32_t run : home.runs) home_of_run[run] = step.homes_size();
     step.add_homes()->set_worker(home.worker);
   }
@@ -178,13 +178,13 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   index.mutable_stripe_of_run()->Assign(stripe_of_run.begin(), stripe_of_run.end());
 }
 
-void GiveTasksHomes(Plan& plan) {
+void PreferCacheOwners(Plan& plan) {
   if (plan.fleet().caches().empty()) return;
   for (Step& step : *plan.mutable_steps()) {
     if (step.kind() == Step::DIGEST_RUN || step.kind() == Step::WRITE_RUN) {
       const IndexInput& earlier = plan.index().earlier();
-      GiveHomes(earlier, earlier.gives_rows() ? earlier.run_keys_size() : RunsOf(plan),
-                CountUpTo(step.tasks()), plan.fleet(), step);
+      PreferOwners(earlier, earlier.gives_rows() ? earlier.run_keys_size() : RunsOf(plan),
+                   CountUpTo(step.tasks()), plan.fleet(), step);
     } else if (step.kind() == Step::READ_BASE && IndexOf(plan) != nullptr && StripesAreGathered(plan)) {
       const IndexInput& index = *IndexOf(plan);
       const auto& files = index.table().files();
@@ -193,7 +193,7 @@ void GiveTasksHomes(Plan& plan) {
         const auto next = std::ranges::upper_bound(files, chunk.first(), {}, &DataFile::first_position);
         runs.push_back(index.run_of_file(static_cast<int>(next - files.begin() - 1)));
       }
-      GiveHomes(index, index.run_keys_size(), runs, plan.fleet(), step);
+      PreferOwners(index, index.run_keys_size(), runs, plan.fleet(), step);
     }
   }
   plan.mutable_fleet()->clear_caches();

@@ -25,6 +25,6 @@ std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows);
 
 // Sends the tasks that read or write a run to the worker whose cache has it. The fleet then forgets its
 // caches.
-void GiveTasksHomes(Plan& plan);
+void PreferCacheOwners(Plan& plan);
 
 }  // namespace nearjoin

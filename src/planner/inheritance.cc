@@ -18,13 +18,14 @@ uint32_t FirstStripeOf(const Plan& plan, uint32_t step) {
   return StepAt(plan, step).pass() * plan.layout().stripes();
 }
 
-// A whole carry has all answers so far, and a narrowed one all that its sweep has added.
-void AddCarry(const Carry& carry, google::protobuf::RepeatedPtrField<Carry>& carries) {
-  if (carry.is_whole()) carries.Clear();
-  if (carries.size() > 1 && carries.rbegin()->revision() == carry.revision() &&
-      carries.rbegin()->is_further() == carry.is_further())
+// Whole saved answers have all so far, and narrowed ones all that their sweep has added.
+void AddSavedAnswers(const SavedAnswers& saved_answers,
+                     google::protobuf::RepeatedPtrField<SavedAnswers>& carries) {
+  if (saved_answers.is_whole()) carries.Clear();
+  if (carries.size() > 1 && carries.rbegin()->revision() == saved_answers.revision() &&
+      carries.rbegin()->is_further() == saved_answers.is_further())
     carries.RemoveLast();
-  *carries.Add() = carry;
+  *carries.Add() = saved_answers;
 }
 
 }  // namespace
@@ -118,7 +119,8 @@ void Inheritance::HandTo(Plan& next) const {
     sum.mutable_task()->set_index(block.back()->task().index());
     for (const Receipt* receipt : block) {
       AddAnswers(sum, *receipt);
-      for (const Carry& carry : receipt->carries()) AddCarry(carry, *sum.mutable_carries());
+      for (const SavedAnswers& saved_answers : receipt->carries())
+        AddSavedAnswers(saved_answers, *sum.mutable_carries());
     }
     if (is_finished) sum.clear_carries();
   }

@@ -26,7 +26,7 @@ struct MemoryBudget {
   const Fleet& fleet;
   const Tuning& tuning;
   uint64_t working_bytes;  // For reads, blocks and tiles.
-  uint64_t holding_bytes;  // For stripes, products and findings.
+  uint64_t holding_bytes;  // For stripes, products and broadcasts.
   uint32_t reads;          // At once.
 };
 

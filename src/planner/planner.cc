@@ -14,12 +14,12 @@
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
-#include "planner/doubts.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
 #include "planner/inheritance.h"
 #include "planner/memory_budget.h"
 #include "planner/method.h"
+#include "planner/old_plans.h"
 #include "planner/plan_bytes.h"
 #include "planner/sameness.h"
 #include "planner/step_list.h"
@@ -93,7 +93,7 @@ void Adopt(Plan& plan, const JobShape& shape, const Prediction& prediction, uint
   if (const uint64_t chosen = plan.spec().tuning().block_rows(); chosen > 0)
     RequireFewTasks(plan, MostMatches(plan.queries()) / chosen);
   ListJoinSteps(plan);
-  GiveTasksHomes(plan);
+  PreferCacheOwners(plan);
   uint64_t tasks = 0;
   for (const Step& step : plan.steps()) tasks += step.tasks();
   RequireFewTasks(plan, tasks);
@@ -296,7 +296,7 @@ void LayOut(Plan& plan) {
     *plan.mutable_layout() = IndexLayout(plan, plan.fleet());
     plan.set_worker_scratch_bytes(IndexScratchBytes(plan, plan.layout(), Survivors(plan.fleet().workers())));
     ListIndexSteps(plan);
-    return GiveTasksHomes(plan);
+    return PreferCacheOwners(plan);
   }
   LayOutJoin(plan, SpeedsOf(plan.fleet(), plan.spec()));
 }
@@ -333,7 +333,8 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
 
 Plan UpgradePlan(Plan plan) {
   if (plan.format_version() == kBuildGeneration) return plan;
-  if (const std::string doubt = DoubtAboutSnapshots(plan); !doubt.empty()) throw DoubtedJobError(doubt);
+  if (const std::string objection = ObjectionToSnapshots(plan); !objection.empty())
+    throw OldJobError(objection);
   // Every node must come to the same layout, and such plans do not say what scratch there is.
   if (plan.format_version() < kFirstWithScratch) plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
   // Its index has an earlier format, so every row must come from the base.

@@ -53,7 +53,7 @@ void LayOut(Plan& plan);
 Prediction LayOutJoin(Plan& plan, const Speeds& speeds);
 
 // Lays out anew a plan whose steps are of an earlier format. The job, its run and its inputs stay.
-// Throws kInput if there is a DoubtAboutSnapshots.
+// Throws kInput if there is an ObjectionToSnapshots.
 Plan UpgradePlan(Plan plan);
 // Calls `take` with each next revision that is worth weighing for these machines, and with what it inherits
 // of the plan's progress. Those that are most like the plan come first. Throws as LayOut does if there is

@@ -8,8 +8,8 @@
 
 #include "base/choices.h"
 #include "ivf/sizing.h"
-#include "join/parcel.h"
 #include "join/stripe_log.h"
+#include "join/tile_batch.h"
 #include "kernel/coded_shard.h"
 #include "kernel/shard.h"
 #include "kernel/vectors.h"

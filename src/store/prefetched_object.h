@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "base/page_run.h"
+#include "base/page_range.h"
 #include "store/store_wrapper.h"
 
 namespace nearjoin {
@@ -26,7 +26,7 @@ class PrefetchedObject final : public StoreWrapper {
 
   ObjectInfo object_;
   std::vector<Held> held_;
-  std::deque<PageRun> pages_;
+  std::deque<PageRange> pages_;
 };
 
 }  // namespace nearjoin

@@ -58,7 +58,8 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
       times_sent = 0;
       completes_upload = request->GetMethod() == Aws::Http::HttpMethod::HTTP_POST &&
                          request->GetQueryStringParameters().contains("uploadId");
-      return DoubtingResent(DoubtingPage(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter)));
+      return DistrustingResent(
+          DistrustingPage(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter)));
     }
     auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
     unsent->SetClientErrorType(Aws::Client::CoreErrors::MISSING_AUTHENTICATION_TOKEN);
@@ -67,7 +68,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
   }
 
  private:
-  static void Doubt(Aws::Http::HttpResponse& reply, const std::string& cause) {
+  static void Distrust(Aws::Http::HttpResponse& reply, const std::string& cause) {
     reply.SetResponseCode(Aws::Http::HttpResponseCode::REQUEST_NOT_MADE);
     reply.SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
     reply.SetClientErrorMessage(cause);
@@ -75,7 +76,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
 
   // A proxy's web page may have status 200 and an ETag. The store confirms a put or a delete with no body,
   // and gives a request id with an object of that type.
-  static std::shared_ptr<Aws::Http::HttpResponse> DoubtingPage(
+  static std::shared_ptr<Aws::Http::HttpResponse> DistrustingPage(
       std::shared_ptr<Aws::Http::HttpResponse> reply) {
     const auto method = reply->GetOriginatingRequest().GetMethod();
     const bool is_change =
@@ -83,13 +84,13 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     if (static_cast<int>(reply->GetResponseCode()) / 100 == 2 && reply->HasHeader("content-type") &&
         reply->GetContentType().starts_with("text/html") &&
         (is_change ? reply->GetResponseBody().tellp() > 0 : !reply->HasHeader("x-amz-request-id")))
-      Doubt(*reply, "the reply is a web page");
+      Distrust(*reply, "the reply is a web page");
     return reply;
   }
 
   // Curl sends a request again by itself if a connection that it had used before is cut. The first may still
   // arrive, so a refusal of the second must not pass for proof that nothing was written.
-  static std::shared_ptr<Aws::Http::HttpResponse> DoubtingResent(
+  static std::shared_ptr<Aws::Http::HttpResponse> DistrustingResent(
       std::shared_ptr<Aws::Http::HttpResponse> reply) {
     const int status = static_cast<int>(reply->GetResponseCode());
     const auto method = reply->GetOriginatingRequest().GetMethod();
@@ -97,7 +98,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
         method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_POST;
     // A condition that has failed stops the first one too.
     if (times_sent > 1 && is_write && status >= 300 && status != 412)
-      Doubt(*reply, std::format("the connection was cut, and the store then answered {}", status));
+      Distrust(*reply, std::format("the connection was cut, and the store then answered {}", status));
     return reply;
   }
 

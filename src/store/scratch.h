@@ -13,7 +13,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/page_run.h"
+#include "base/page_range.h"
 #include "store/disk.h"
 
 namespace nearjoin {
@@ -102,7 +102,7 @@ class ScratchFile {
     char* data() const { return pages_ ? pages_->data() : heap_.get(); }
 
    private:
-    std::optional<PageRun> pages_;
+    std::optional<PageRange> pages_;
     std::unique_ptr<char[]> heap_;
   };
 

@@ -7,7 +7,7 @@
 #include <format>
 
 #include "delta/layout.h"
-#include "delta/origin.h"
+#include "delta/provenance.h"
 #include "job/input_notes.h"
 #include "plan/spec.h"
 #include "store/arrow_file.h"
@@ -37,9 +37,9 @@ RecordedInputs::RecordedInputs(Store& store, const JobSpec& job) : store_(store)
   if (const auto file = store.Stat(job.out())) {
     joined_ms_ = file->modified_ms;
     notes = NotesInFooter(store, *file);
-  } else if (auto origin = delta::FindOrigin(store, job.out(), job.partition().value())) {
-    joined_ms_ = origin->submitted_us / 1000;
-    notes = std::move(origin->notes);
+  } else if (auto provenance = delta::FindProvenance(store, job.out(), job.partition().value())) {
+    joined_ms_ = provenance->submitted_us / 1000;
+    notes = std::move(provenance->notes);
   }
   if (!notes.contains(kInputsNote) || !notes.contains(kOptionsNote)) return;
   inputs_ = json::parse(notes[kInputsNote]);

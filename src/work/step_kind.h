@@ -10,7 +10,7 @@
 namespace nearjoin {
 
 struct TaskInPlan;
-struct TaskRun;
+struct RunningTask;
 struct Yield;
 
 struct StepKind {
@@ -19,15 +19,15 @@ struct StepKind {
   // What a task takes from the products of earlier steps. Null: nothing.
   std::vector<Need> (*needs)(const TaskInPlan&) = nullptr;
   // It gets the rows of those needs. Null if another layer runs the task.
-  Yield (*run)(const TaskRun&) = nullptr;
+  Yield (*run)(const RunningTask&) = nullptr;
   // What else it takes, given the rows of all its needs so far. It runs once that is nothing.
   std::vector<Need> (*further_needs)(const TaskInPlan&, const std::vector<Batch>&) = nullptr;
 
   // A task is a block of queries, which its owner takes to the stripes. Many workers compute for it.
   bool is_block = false;
   bool has_small_products = false;  // Unlike the rows of the tables.
-  bool stays_with_stripes = false;  // Its finding is kept with them, for a later job.
-  bool runs_if_known = false;       // Otherwise a worker that has its finding already just returns that.
+  bool stays_with_stripes = false;  // Its broadcast is kept with them, for a later job.
+  bool runs_if_known = false;       // Otherwise a worker that has its broadcast already just returns that.
   bool may_run_alone = false;       // A task that lacks room runs again, with the memory of all the others.
   bool is_swept = false;            // Each pass takes some rows of all its products.
   // Whether its products can be made only once there are lists.
@@ -42,7 +42,7 @@ struct StepKind {
 const StepKind& KindOf(const Plan& plan, Step::Kind kind);
 const StepKind& KindAt(const Plan& plan, uint32_t step);
 bool IsBlock(const Step& step);
-// Samples, counts and findings are, unlike the rows of the tables.
+// Samples, counts and broadcasts are, unlike the rows of the tables.
 bool AreSmall(const Plan& plan, uint32_t step, Selection::Table table);
 
 // Lets each family add its steps. The plan has its layout, and its tables are cut into tasks.

@@ -24,10 +24,10 @@ TileInput WithFloorsOf(const Candidates& found, uint32_t k, TileInput tile) {
 
 }  // namespace
 
-void StripeRoom::CodeForGood(const StripeLog& stripe, const Findings& findings) {
+void StripeRoom::CodeForGood(const StripeLog& stripe, const Broadcasts& broadcasts) {
   std::vector<Batch> loaded(stripe.slots().size());
   pool_.ParallelFor(loaded.size(), [&](size_t slot) { loaded[slot] = stripe.slots()[slot].Load(); });
-  stripe.pieces().front()->Code(plan_, findings, std::move(loaded), spaces_, pool_);
+  stripe.pieces().front()->Code(plan_, broadcasts, std::move(loaded), spaces_, pool_);
 }
 
 void StripeRoom::Adopt(const StripeLog& stripe) {
@@ -50,16 +50,16 @@ std::shared_ptr<void> StripeRoom::MakeWayForRead() {
 }
 
 // The first piece is full, so it is the one whose values stay.
-void StripeRoom::Open(const StripeLog& stripe, const Findings& findings) {
+void StripeRoom::Open(const StripeLog& stripe, const Broadcasts& broadcasts) {
   if (!plan_.layout().has_elevator()) return;
   gate_.Alone([&] {
     for (const Piece& piece : stripe.pieces() | std::views::reverse) {
-      if (piece == stripe.pieces().front() || !piece->codes()) Load(stripe, piece, findings);
+      if (piece == stripe.pieces().front() || !piece->codes()) Load(stripe, piece, broadcasts);
     }
   });
 }
 
-Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile,
+Scored StripeRoom::Search(const StripeLog& stripe, const Broadcasts& broadcasts, const TileInput& tile,
                           uint32_t k, const std::function<Scored(const Stripe&, const TileInput&)>& search) {
   NoteShortcut("pieces", stripe.pieces().size() > 1);
   const auto search_in = [&](const Piece& piece, const TileInput& input) {
@@ -68,7 +68,7 @@ Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, con
       return codes ? std::optional(search(*codes, input)) : std::nullopt;
     });
     return scored ? *std::move(scored)
-                  : gate_.Alone([&] { return search(*Load(stripe, piece, findings), input); });
+                  : gate_.Alone([&] { return search(*Load(stripe, piece, broadcasts), input); });
   };
   Scored all = search_in(stripe.pieces().front(), tile);
   for (const Piece& piece : stripe.pieces().subspan(1)) {
@@ -81,7 +81,7 @@ Scored StripeRoom::Search(const StripeLog& stripe, const Findings& findings, con
 }
 
 std::shared_ptr<const Stripe> StripeRoom::Load(const StripeLog& stripe, const Piece& piece,
-                                               const Findings& findings) {
+                                               const Broadcasts& broadcasts) {
   DropCodes(piece, stripe.pieces());
   if (loaded_.lock() != piece) {
     loaded_.reset();
@@ -91,7 +91,7 @@ std::shared_ptr<const Stripe> StripeRoom::Load(const StripeLog& stripe, const Pi
     loaded_ = piece;
   }
   std::shared_ptr<const Stripe> codes = piece->codes();
-  if (!codes) codes = piece->Code(plan_, findings, values_->Rows(piece->slots(), pool_), spaces_, pool_);
+  if (!codes) codes = piece->Code(plan_, broadcasts, values_->Rows(piece->slots(), pool_), spaces_, pool_);
   codes->Borrow(values_);
   return codes;
 }

@@ -22,7 +22,7 @@ class StripeRoom {
   StripeRoom(const Plan& plan, Pool& pool) : plan_(plan), pool_(pool) {}
 
   // For a plan without an elevator. The codes then stay.
-  void CodeForGood(const StripeLog& stripe, const Findings& findings);
+  void CodeForGood(const StripeLog& stripe, const Broadcasts& broadcasts);
   // Counts the codes that an earlier job has left in the stripe, and drops others if they pass the room.
   void Adopt(const StripeLog& stripe);
 
@@ -30,16 +30,17 @@ class StripeRoom {
   std::shared_ptr<void> MakeWayForRead();
 
   // A stop: codes the stripe if need be, and loads its values.
-  void Open(const StripeLog& stripe, const Findings& findings);
+  void Open(const StripeLog& stripe, const Broadcasts& broadcasts);
   // Merges the best k of what `search` finds in each piece. It loads those that have no codes.
-  Scored Search(const StripeLog& stripe, const Findings& findings, const TileInput& tile, uint32_t k,
+  Scored Search(const StripeLog& stripe, const Broadcasts& broadcasts, const TileInput& tile, uint32_t k,
                 const std::function<Scored(const Stripe&, const TileInput&)>& search);
 
  private:
   using Piece = std::shared_ptr<StripePiece>;
 
   // The caller is alone.
-  std::shared_ptr<const Stripe> Load(const StripeLog& stripe, const Piece& piece, const Findings& findings);
+  std::shared_ptr<const Stripe> Load(const StripeLog& stripe, const Piece& piece,
+                                     const Broadcasts& broadcasts);
   // Drops codes until those of `next`, which may be null, fit. Those of `dear` pieces go last.
   void DropCodes(const Piece& next, std::span<const Piece> dear);
 

@@ -35,15 +35,15 @@ Work::Work(Plan plan, const Resources& resources)
   if (plan_.has_index() && !plan_.has_opening()) built_files_.emplace(plan_, resources.cache);
 }
 
-Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
+Yield Work::Run(const Task& task, const Broadcasts& broadcasts, const std::vector<Batch>& inputs,
                 uint64_t attempt, bool is_at_risk) const {
   const StepKind& kind = KindAt(plan_, task.step());
   Require(kind.run != nullptr, "a task that is not a block");
   const auto way = kind.kind == Step::READ_BASE ? stripes_.MakeWayForRead() : nullptr;
   const auto run_in = [&](ReadingRoom& room) {
-    const TaskRun run{{plan_, needs_, task, findings}, *this, inputs, attempt, is_at_risk, room};
+    const RunningTask run{{plan_, needs_, task, broadcasts}, *this, inputs, attempt, is_at_risk, room};
     const bool is_known = run.known() && !run.input() && !kind.runs_if_known;
-    return Keep(task, is_known ? YieldOf(run.known()) : kind.run(run), findings);
+    return Keep(task, is_known ? YieldOf(run.known()) : kind.run(run), broadcasts);
   };
   if (!kind.may_run_alone) return run_in(room_);
   try {
@@ -61,29 +61,30 @@ Rows Work::RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) cons
 }
 
 // An index's rows come with their lists.
-Batch Work::Listed(const Rows& chunk, const Findings& findings) const {
+Batch Work::Listed(const Rows& chunk, const Broadcasts& broadcasts) const {
   if (index_ || !(StripesAreListed(plan_) || plan_.has_index())) return chunk.batch;
-  return BaseWithListKeys(plan_, chunk, findings, pool());
+  return BaseWithListKeys(plan_, chunk, broadcasts, pool());
 }
 
-std::pair<Batch, Receipt> Work::ReadChunk(const Task& task, const Findings& findings) const {
+std::pair<Batch, Receipt> Work::ReadChunk(const Task& task, const Broadcasts& broadcasts) const {
   Receipt receipt;
   *receipt.mutable_task() = task;
-  Batch rows = Listed(RowsOfChunk(task.index(), room_, receipt), findings);
+  Batch rows = Listed(RowsOfChunk(task.index(), room_, receipt), broadcasts);
   return {std::move(rows), std::move(receipt)};
 }
 
-Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const {
+Yield Work::Keep(const Task& task, Yield yield, const Broadcasts& broadcasts) const {
   const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
   if (keeping == Step::IN_STORE) {
     const std::string url = WorkingFile(plan_, plan_.revision(), task.step(), task.index());
-    const uint64_t basis = plan_.fingerprint() + (IsBlock(StepAt(plan_, task.step())) ? findings.Deals() : 0);
+    const uint64_t basis =
+        plan_.fingerprint() + (IsBlock(StepAt(plan_, task.step())) ? broadcasts.Deals() : 0);
     const std::string sealed =
-        SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url, basis));
+        SealBatch(yield.make_product(broadcasts).at(Selection::ROWS).rows(), Hash(url, basis));
     WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
     yield.make_product = [this, in_memory = std::move(yield.make_product),
-                          is_swept = KindAt(plan_, task.step()).is_swept](const Findings& later) {
+                          is_swept = KindAt(plan_, task.step()).is_swept](const Broadcasts& later) {
       Product product = in_memory(later);
       for (auto& [table, rows] : product) {
         rows = rows.OnScratch(resources_.scratch, is_swept && table == Selection::ROWS
@@ -92,8 +93,8 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
       }
       return product;
     };
-    const bool awaits_lists = needs_.FindingToKeep(task.step()) && !findings.trained;
-    if (!awaits_lists) yield.make_product = YieldOf(yield.make_product(findings)).make_product;
+    const bool awaits_lists = needs_.BroadcastToKeep(task.step()) && !broadcasts.trained;
+    if (!awaits_lists) yield.make_product = YieldOf(yield.make_product(broadcasts)).make_product;
   }
   if (!StaysOnItsWorker(StepAt(plan_, task.step()))) yield.make_product = nullptr;
   return yield;
@@ -113,9 +114,10 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
   if (const Receipt* inherited = InheritedAnswers(plan_, task.index());
       inherited != nullptr && inherited->task().step() == task.step()) {
     std::vector<Batch> carries;
-    for (const Carry& carry : inherited->carries())
-      carries.push_back(ReadStored(WorkingFile(plan_, carry.revision(), carry.step(), task.index()),
-                                   carry.plan_fingerprint() + deals));
+    for (const SavedAnswers& saved_answers : inherited->carries())
+      carries.push_back(
+          ReadStored(WorkingFile(plan_, saved_answers.revision(), saved_answers.step(), task.index()),
+                     saved_answers.plan_fingerprint() + deals));
     // If one is lost, the task runs after all.
     if (std::ranges::count(carries, nullptr) == 0)
       return KeyedRows(JoinCarries(plan_, *inherited, carries)).Select(selection);
@@ -125,17 +127,18 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
   return rows ? std::optional(KeyedRows(rows).Select(selection)) : std::nullopt;
 }
 
-HeldRows Work::Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const {
-  return plan_.layout().values_on_scratch() ? HoldOnScratch(SlicesAmong(pieces, keys), findings)
+HeldRows Work::Hold(const std::vector<Batch>& pieces, const Selection& keys,
+                    const Broadcasts& broadcasts) const {
+  return plan_.layout().values_on_scratch() ? HoldOnScratch(SlicesAmong(pieces, keys), broadcasts)
                                             : HeldRows(SelectAmong(pieces, keys, pool()));
 }
 
-HeldRows Work::HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const {
+HeldRows Work::HoldOnScratch(std::span<const RowSlice> slot, const Broadcasts& broadcasts) const {
   if (plan_.layout().has_elevator()) return {resources_.scratch, slot};
-  return {resources_.scratch, slot, OrderOnScratch(plan_, findings, slot)};
+  return {resources_.scratch, slot, OrderOnScratch(plan_, broadcasts, slot)};
 }
 
-BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
+BuiltStripe Work::BuildStripe(const Partition* final_partition, const Broadcasts& broadcasts, uint32_t stripe,
                               std::vector<HeldRows> slots) const {
   // Of each slot, the first and the last column after the vectors.
   std::vector<Batch> positions(slots.size());
@@ -159,14 +162,14 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
                 std::ranges::all_of(rows, [&](uint64_t row) { return row - range.first() < range.count(); }),
             "a stripe to have the rows of its chunks");
   }
-  const uint64_t fingerprint = FingerprintOfStripe(plan_, findings, built.counts, chunks);
+  const uint64_t fingerprint = FingerprintOfStripe(plan_, broadcasts, built.counts, chunks);
   built.stripe = std::make_shared<StripeLog>(plan_, stripe, std::move(slots), std::exchange(positions, {}),
                                              fingerprint, resources_.scratch);
-  if (!plan_.layout().has_elevator()) stripes_.CodeForGood(*built.stripe, findings);
+  if (!plan_.layout().has_elevator()) stripes_.CodeForGood(*built.stripe, broadcasts);
   return built;
 }
 
-Scored Work::Score(const StripeLog& stripe, const Findings& findings, Step::Kind kind,
+Scored Work::Score(const StripeLog& stripe, const Broadcasts& broadcasts, Step::Kind kind,
                    const TileInput& tile) const {
   std::atomic<uint64_t> from_store = 0;
   std::atomic<uint64_t> from_cache = 0;
@@ -178,7 +181,7 @@ Scored Work::Score(const StripeLog& stripe, const Findings& findings, Step::Kind
     from_store += counters.bytes_read();
     from_cache += counters.bytes_from_cache();
   };
-  Scored scored = stripes_.Search(stripe, findings, tile, NeighboursIn(plan_, kind),
+  Scored scored = stripes_.Search(stripe, broadcasts, tile, NeighboursIn(plan_, kind),
                                   [&](const Stripe& piece, const TileInput& input) {
                                     return piece.Score(plan_, kind, input, threads, fetch);
                                   });

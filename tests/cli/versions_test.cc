@@ -11,7 +11,7 @@
 #include "exchange/exchange.pb.h"
 #include "ivf/ivf.pb.h"
 #include "job/ended_job.pb.h"
-#include "job/offer.pb.h"
+#include "job/iceberg_proposal.pb.h"
 #include "job/opening.pb.h"
 #include "job/verdict.pb.h"
 #include "join/tile.pb.h"
@@ -41,18 +41,41 @@ void Collect(const google::protobuf::Descriptor& type, Definitions& all) {
 
 void ExpectKnown(std::string_view name, uint32_t version, const Definitions& definitions) {
   static const std::map<std::string, uint32_t> kKnown = {
-      {"Plan 6", 0x361e4ef9},        {"Progress 6", 0x68ea08d6},      {"Leadership 6", 0x22357b93},
-      {"Outcome 2", 0x9ea8e44},      {"Ending 2", 0xc8590d7b},        {"History 1", 0xc008d348},
-      {"ResultOffer 1", 0x6ef10a61}, {"IndexManifest 5", 0xc915ae53}, {"messages 6", 0xa601ec28},
-      {"Plan 7", 0xcb844382},        {"Progress 7", 0x661a4ffb},      {"Leadership 7", 0x22357b93},
-      {"messages 7", 0x99fb0878},    {"EndedJob 1", 0xa8d5b9dc},      {"Plan 8", 0x13e72b79},
-      {"Progress 8", 0x1d2d7868},    {"Leadership 8", 0x22357b93},    {"messages 8", 0x6da0dedc},
-      {"Outcome 3", 0xc6056ddf},     {"Ending 3", 0x8261a202},        {"EndedJob 2", 0x46a30a46},
-      {"History 2", 0xbc817bbd},     {"ResultOffer 2", 0xc327433},    {"IndexManifest 6", 0x513572c9},
-      {"Verdict 1", 0x40f769f0},     {"Plan 9", 0xc4b0416a},          {"Progress 9", 0xe99e5441},
-      {"Leadership 9", 0x22357b93},  {"messages 9", 0x9bbf9713},      {"Outcome 4", 0x1f451346},
-      {"Ending 4", 0xfc211ad3},      {"Verdict 2", 0xcd27302f},       {"EndedJob 3", 0xb99a75a},
-      {"History 3", 0x8915969c},     {"ResultOffer 3", 0xa7da22e2},
+      {"Plan 6", 0x361e4ef9},
+      {"Progress 6", 0x68ea08d6},
+      {"Leadership 6", 0x22357b93},
+      {"Outcome 2", 0x9ea8e44},
+      {"Ending 2", 0xc8590d7b},
+      {"History 1", 0xc008d348},
+      {"IcebergProposal 1", 0x6ef10a61},
+      {"IndexManifest 5", 0xc915ae53},
+      {"messages 6", 0xa601ec28},
+      {"Plan 7", 0xcb844382},
+      {"Progress 7", 0x661a4ffb},
+      {"Leadership 7", 0x22357b93},
+      {"messages 7", 0x99fb0878},
+      {"EndedJob 1", 0xa8d5b9dc},
+      {"Plan 8", 0x13e72b79},
+      {"Progress 8", 0x1d2d7868},
+      {"Leadership 8", 0x22357b93},
+      {"messages 8", 0x6da0dedc},
+      {"Outcome 3", 0xc6056ddf},
+      {"Ending 3", 0x8261a202},
+      {"EndedJob 2", 0x46a30a46},
+      {"History 2", 0xbc817bbd},
+      {"IcebergProposal 2", 0xc327433},
+      {"IndexManifest 6", 0x513572c9},
+      {"Verdict 1", 0x40f769f0},
+      {"Plan 9", 0x66bd4553},
+      {"Progress 9", 0xcebcb12},
+      {"Leadership 9", 0x22357b93},
+      {"messages 9", 0x2a7cb225},
+      {"Outcome 4", 0x1f451346},
+      {"Ending 4", 0xfc211ad3},
+      {"Verdict 2", 0xcd27302f},
+      {"EndedJob 3", 0xb99a75a},
+      {"History 3", 0x8915969c},
+      {"IcebergProposal 3", 0xcbc7057a},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
@@ -77,7 +100,7 @@ TEST(Versions, RecordsChangeOnlyWithThem) {
   expect_known(Verdict());
   expect_known(EndedJob());
   expect_known(History());
-  expect_known(ResultOffer());
+  expect_known(IcebergProposal());
   expect_known(IndexManifest());
 }
 
@@ -86,7 +109,7 @@ TEST(Versions, MessagesChangeOnlyWithTheGeneration) {
   Definitions definitions;
   for (const auto* type :
        {Request::descriptor(), FinishedTask::descriptor(), Selection::descriptor(), Fit::descriptor(),
-        ResultOffer::descriptor(), Opening::descriptor(), Floors::descriptor(), StoredTree::descriptor(),
+        IcebergProposal::descriptor(), Opening::descriptor(), Floors::descriptor(), StoredTree::descriptor(),
         TrainingTop::descriptor(), StoredLists::descriptor(), Tuning::descriptor(), Layout::descriptor(),
         StoredListing::descriptor(), PlannedScan::descriptor()}) {
     const auto* file = type->file();

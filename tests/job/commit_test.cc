@@ -99,10 +99,10 @@ TEST_F(CommitTest, AFileRemembersTheIdsOfJobsWithoutACluster) {
     runs.push_back(plan.run_id());
   }
   for (const std::string& run : runs) {
-    const JobStatus ending = submit(JobOfRunId(run), 1).ending.value();
+    const JobStatus ending = submit(JobOfJobRun(run), 1).ending.value();
     EXPECT_EQ(ending.state(), JobStatus::COMMITTED);
     EXPECT_EQ(ending.run_id(), run);
-    EXPECT_THAT([&] { submit(JobOfRunId(run), 2); }, Fails(ErrorKind::kUsage, "used before"));
+    EXPECT_THAT([&] { submit(JobOfJobRun(run), 2); }, Fails(ErrorKind::kUsage, "used before"));
   }
   EXPECT_THAT(store.List("/.out.parquet.nearjoin"), testing::IsEmpty());
   EXPECT_TRUE(submit("wednesday", 1).is_new);
@@ -130,13 +130,13 @@ TEST_F(CommitTest, OfferedPartsOutliveTheirOfferEvenIfALateWriteBringsTheProbeBa
   RunToEnd(plan);
   const std::string part = PartRoot(plan) + "/" + PartFolder(plan) + "/0.pq";
   store.Put(part, "rows");
-  store.DeleteFolder(OffersFolder(plan));
+  store.DeleteFolder(ProposalsFolder(plan));
 
   store.Put(JobMarkerUrl(plan), "/state");
   DeleteLeftovers(store, plan, pool, ledger.ReadEnding(plan).value());
   store.Put(JobMarkerUrl(plan), "/state");
   Clean(store, {.out = kIceberg, .state_url = "/state", .dry_run = false}, pool);
-  EXPECT_THAT(store.List(OffersFolder(plan)), testing::IsEmpty());  // A withdrawn one would doom the part.
+  EXPECT_THAT(store.List(ProposalsFolder(plan)), testing::IsEmpty());  // A withdrawn one would doom the part.
   EXPECT_TRUE(store.Stat(part));
 }
 

@@ -25,9 +25,9 @@ TEST(Itinerary, SendsAShortQueryEverywhereEvenInAPlainJoin) {
   const auto probing = std::make_shared<Probing>();
   probing->mutable_rule()->mutable_limits()->resize(lists.spreads_size(), 0);
   probing->mutable_rule()->set_reach(0.1);
-  const Findings findings{.tree = std::make_shared<CentroidTree>(lists.tree(), pool),
-                          .probing = probing,
-                          .router = std::make_shared<ivf::Router>(lists, Metric::kL2, 0)};
+  const Broadcasts broadcasts{.tree = std::make_shared<CentroidTree>(lists.tree(), pool),
+                              .probing = probing,
+                              .router = std::make_shared<ivf::Router>(lists, Metric::kL2, 0)};
   Plan plan;
   plan.mutable_spec()->set_metric(JobSpec::L2);
   plan.mutable_approx()->set_lists(lists.spreads_size());
@@ -36,15 +36,15 @@ TEST(Itinerary, SendsAShortQueryEverywhereEvenInAPlainJoin) {
   plan.mutable_layout()->set_span_rows(kRows);
   plan.add_steps()->set_kind(Step::SCORE);
   const auto itinerary =
-      MakeItinerary({plan, plan.steps(0), findings, MakePartition(plan, findings), rows}, pool);
+      MakeItinerary({plan, plan.steps(0), broadcasts, MakePartition(plan, broadcasts), rows}, pool);
 
   Floors floors;
   floors.mutable_merits()->resize(kRows, 0);
   floors.set_merits(5, -INFINITY);
   std::vector<uint32_t> stripes;
   for (const Visit& visit : itinerary->RoundAt(itinerary->rounds() - 1, floors, pool).visits) {
-    if (visit.party->probes.size() > 0) continue;
-    EXPECT_THAT(visit.party->Members(kRows), testing::ElementsAre(5));
+    if (visit.subset->probes.size() > 0) continue;
+    EXPECT_THAT(visit.subset->Members(kRows), testing::ElementsAre(5));
     stripes.push_back(visit.stripe);
   }
   EXPECT_THAT(stripes, testing::ElementsAre(0, 1, 2));

@@ -166,7 +166,7 @@ TEST(Paths, ATrialThatKeepsTheNarrowCodes) {
   });
 }
 
-// The trial's searches fill caches that go by berth, and wide codes put the rows in other berths.
+// The trial's searches fill caches that go by packed row, and wide codes put the rows in other packed rows.
 TEST(Paths, RepackingWithTiesAtZero) {
   for (const Metric metric : {Metric::kCosine, Metric::kDot}) {
     size_t repacked = 0;

@@ -20,15 +20,16 @@ class BaseDeal : public testing::Test {
     layout.set_most_stripe_rows(500);
     auto trained = std::make_shared<TrainedLists>();
     trained->mutable_stored()->mutable_lists()->mutable_sampled_rows()->resize(4, 100);
-    findings_.trained = trained;
+    broadcasts_.trained = trained;
   }
 
   bool FitsAfterEvenStart(const ListCounts& tallies) {
-    return StripesFit(plan_.layout(), Deal(DealEarly(plan_, findings_, CountsOf({20, 20, 20, 20}))), tallies);
+    return StripesFit(plan_.layout(), Deal(DealEarly(plan_, broadcasts_, CountsOf({20, 20, 20, 20}))),
+                      tallies);
   }
 
   Plan plan_;
-  Findings findings_;
+  Broadcasts broadcasts_;
 };
 
 TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
@@ -69,18 +70,18 @@ TEST_F(BaseDeal, AStripeWithTooManyRowsOrBytesIsCutAgain) {
 
 TEST_F(BaseDeal, AListThatTheFirstChunksLackStillHasAStripe) {
   plan_.mutable_layout()->set_stripes(1);
-  const Deal deal(DealEarly(plan_, findings_, CountsOf({40, 0, 40})));
+  const Deal deal(DealEarly(plan_, broadcasts_, CountsOf({40, 0, 40})));
   for (const uint32_t list : {1, 3}) EXPECT_THAT(deal.PartsOf(list), ElementsAre(0));
 }
 
 TEST_F(BaseDeal, FirstChunksThatAreUnlikeTheSampleAreNotTrusted) {
-  EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({30, 10, 20, 20})).parts(), 2);
-  EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({80})).parts(), 0);
+  EXPECT_EQ(DealEarly(plan_, broadcasts_, CountsOf({30, 10, 20, 20})).parts(), 2);
+  EXPECT_EQ(DealEarly(plan_, broadcasts_, CountsOf({80})).parts(), 0);
 }
 
 TEST_F(BaseDeal, AFewRowsThatOnlyTheSampleHasAreNoReasonForDistrust) {
   plan_.mutable_layout()->set_stripes(50);
-  EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({3100, 3100, 3100, 730})).parts(), 50);
+  EXPECT_EQ(DealEarly(plan_, broadcasts_, CountsOf({3100, 3100, 3100, 730})).parts(), 50);
 }
 
 TEST_F(BaseDeal, TheSampleGivesEveryListAStripeAndTheStripesHaveRoomForItsErrors) {

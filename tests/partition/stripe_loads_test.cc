@@ -35,8 +35,8 @@ class RoutedAhead : public testing::Test {
       values_[row * kDims + (row % 2 == 0 ? 0 : 1 + row / 2 % 32)] += 100;
     }
     *trained_->mutable_stored()->mutable_lists() = ivf::TrainOnAll(rows_, 64, 64, Metric::kL2, pool_);
-    findings_.trained = trained_;
-    findings_.likely_router = std::make_shared<ivf::Router>(findings_.lists(), Metric::kL2, 0);
+    broadcasts_.trained = trained_;
+    broadcasts_.likely_router = std::make_shared<ivf::Router>(broadcasts_.lists(), Metric::kL2, 0);
     plan_.mutable_spec()->set_metric(JobSpec::L2);
     plan_.mutable_fleet()->set_workers(4);
     plan_.mutable_layout()->set_stripes(kStripes);
@@ -60,22 +60,23 @@ class RoutedAhead : public testing::Test {
   std::vector<float> values_ = std::vector<float>(kRows * kDims);
   const Matrix rows_{values_.data(), kRows, kDims, false};
   std::shared_ptr<TrainedLists> trained_ = std::make_shared<TrainedLists>();
-  Findings findings_;
+  Broadcasts broadcasts_;
   Plan plan_;
 };
 
 TEST_F(RoutedAhead, QueriesInALargeClusterAreExpectedToProbeMore) {
   const auto probes =
-      findings_.likely_router->Probe(rows_.Slice(0, 2), LikelyRule(plan_, findings_.lists()), pool_).lists;
+      broadcasts_.likely_router->Probe(rows_.Slice(0, 2), LikelyRule(plan_, broadcasts_.lists()), pool_)
+          .lists;
   EXPECT_GT(probes[0].size(), 4 * probes[1].size());
   EXPECT_GE(probes[1].size(), 1);
 }
 
 TEST_F(RoutedAhead, AFewQueriesOfEachReaderTellTheLoadsOfAll) {
-  const Lists& lists = findings_.lists();
+  const Lists& lists = broadcasts_.lists();
   const Deal deal = DealOf({lists.sampled_rows().begin(), lists.sampled_rows().end()}, kStripes);
   std::vector<double> probers(lists.sampled_rows_size());
-  const auto probes = findings_.likely_router->Probe(rows_, LikelyRule(plan_, lists), pool_).lists;
+  const auto probes = broadcasts_.likely_router->Probe(rows_, LikelyRule(plan_, lists), pool_).lists;
   for (const uint32_t list : probes.values) ++probers[list];
   const std::vector<double> pairs = deal.RowsOfParts([&](uint32_t list) { return probers[list]; });
   const double mean = std::reduce(pairs.begin(), pairs.end()) / kStripes;
@@ -83,7 +84,7 @@ TEST_F(RoutedAhead, AFewQueriesOfEachReaderTellTheLoadsOfAll) {
 
   ListCounts routed;
   for (size_t first = 0; first < kRows; first += kRows / 4)
-    routed.AddBatch(*RouteAhead(plan_, findings_, Range(first, kRows / 4), 100, pool_).ToBatch());
+    routed.AddBatch(*RouteAhead(plan_, broadcasts_, Range(first, kRows / 4), 100, pool_).ToBatch());
   EXPECT_LT(std::reduce(routed.rows.begin(), routed.rows.end()), probes.values.size() / 6);
   const std::vector<float> loads = LoadsByRoutes(deal, lists, routed);
   for (uint32_t stripe = 0; stripe < kStripes; ++stripe)

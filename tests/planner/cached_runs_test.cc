@@ -54,7 +54,7 @@ class Nights : public testing::Test {
   // Returns the share of the runs that must be read.
   double Deal(uint32_t first, uint32_t workers) {
     const std::vector<uint64_t> sizes(index_.bytes_of_file().begin(), index_.bytes_of_file().end());
-    homes_ = DealToHomes(index_, sizes, FleetOf(first, workers), workers, 1.25);
+    homes_ = DealToCacheOwners(index_, sizes, FleetOf(first, workers), workers, 1.25);
     double read = 0;
     for (const auto& [worker, runs] : homes_) {
       EXPECT_NEAR(runs.size(), static_cast<double>(sizes.size()) / workers, 2);
@@ -65,7 +65,7 @@ class Nights : public testing::Test {
 
   IndexInput index_ = IndexOfRuns(1024, 78'125);
   std::map<std::string, std::set<uint32_t>> cached_;
-  std::vector<RunHome> homes_;
+  std::vector<CacheOwner> homes_;
 };
 
 TEST_F(Nights, AHomeGetsThreeRegions) {
@@ -112,7 +112,7 @@ TEST_F(Nights, TheLargeJobReadsItsStripesFromTheCaches) {
     EXPECT_EQ(plan.layout().query_bundles(), 0);
     uint32_t at_home = 0;
     for (uint32_t run = 0; const uint32_t stripe : IndexOf(plan)->stripe_of_run())
-      at_home += cached_[HomeOf(plan.layout(), stripe)].contains(run++);
+      at_home += cached_[CacheOwnerOf(plan.layout(), stripe)].contains(run++);
     EXPECT_EQ(at_home, runs);
     EXPECT_EQ(plan.layout().loans_size(), 0);
   }

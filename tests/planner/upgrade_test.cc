@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "plan/build.h"
-#include "planner/doubts.h"
+#include "planner/old_plans.h"
 #include "planner/planner.h"
 #include "table/reading/table_file.h"
 
@@ -15,7 +15,7 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   plain.mutable_base()->mutable_spec()->set_where("country = 'DE'");
   plain.mutable_base()->add_files()->set_url("/base/day=1/rows");
   plain.mutable_queries()->add_partition_columns("version");
-  EXPECT_EQ(DoubtAboutSnapshots(plain), "");
+  EXPECT_EQ(ObjectionToSnapshots(plain), "");
 
   Plan pruned = plain;
   pruned.mutable_base()->add_pruned()->set_count(1);
@@ -37,9 +37,9 @@ TEST(Upgrade, DoubtsWhatAnEarlierGenerationRuledOutOrTyped) {
   mixed.clear_spec();
   mixed.mutable_base()->add_widened_columns("tenant");
   for (Plan* plan : {&pruned, &typed, &bounded, &foldered, &keyed, &grouped, &mixed}) {
-    EXPECT_NE(DoubtAboutSnapshots(*plan), "");
+    EXPECT_NE(ObjectionToSnapshots(*plan), "");
     plan->set_format_version(kBuildGeneration);
-    EXPECT_EQ(DoubtAboutSnapshots(*plan), "");
+    EXPECT_EQ(ObjectionToSnapshots(*plan), "");
   }
 }
 

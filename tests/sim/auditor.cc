@@ -122,7 +122,7 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   bool removes_rows = false;
   const std::string entry = world_.store.Get(entry_url).value();
   if (const auto withdrawn = VoidedRun(entry_url, entry)) {
-    Record& job = jobs_.at(JobOfRunId(*withdrawn));
+    Record& job = jobs_.at(JobOfJobRun(*withdrawn));
     if (job.out != out) world_.Fail(std::format("{} is withdrawn from another's output", *withdrawn));
     if (job.version) world_.Fail(std::format("{} is withdrawn after it was published", *withdrawn));
     if (std::exchange(job.withdrawn, true)) world_.Fail(std::format("{} is withdrawn twice", *withdrawn));

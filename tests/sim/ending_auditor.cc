@@ -62,7 +62,7 @@ WatchedStore& EndingAuditor::NewFolder() {
 }
 
 const EndingAuditor::Command& EndingAuditor::JobOf(const std::string& run_id) const {
-  return jobs_.at(JobOfRunId(run_id));
+  return jobs_.at(JobOfJobRun(run_id));
 }
 
 OutputHistory::Commit EndingAuditor::CommitOf(const std::string& run_id) const {
@@ -82,7 +82,7 @@ std::optional<JobStatus::State> EndingAuditor::Recorded(const std::string& run_i
   const bool is_local = JobOf(run_id).is_local;
   WatchedStore* folder = is_local ? runs_.at(run_id).home : world_.mounts.at(kStateUrl);
   if (folder == nullptr) return std::nullopt;
-  const std::string prefix = std::format("/jobs/{}/{}", JobOfRunId(run_id), stem);
+  const std::string prefix = std::format("/jobs/{}/{}", JobOfJobRun(run_id), stem);
   for (const ObjectInfo& file : folder->List(is_local ? kOutputsUrl : kStateUrl)) {
     if (file.url.find(prefix) == std::string::npos) continue;
     if (const JobStatus status = StatusIn(*folder, file.url); status.run_id() == run_id)
@@ -134,7 +134,7 @@ void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Chang
 void EndingAuditor::OnRecord(WatchedStore& folder, const std::string& url) {
   const std::string name = NameOf(url);
   if (Plan plan; name == kPlanName && ReadRecord(folder, url, plan)) {
-    Run& run = runs_[RunIdOf(plan)];
+    Run& run = runs_[JobRunOf(plan)];
     run.turn = plan.submitted_us();
     run.pinned_version = plan.pinned_version();
     run.has_opening = plan.has_opening();
@@ -238,7 +238,7 @@ void EndingAuditor::NoteRestore(bool of_state, const WatchedStore* source, Watch
   any_restore_ = true;
   if (copy != nullptr) NoteUpheaval();
   for (auto& [run_id, run] : runs_) {
-    Command& job = jobs_.at(JobOfRunId(run_id));
+    Command& job = jobs_.at(JobOfJobRun(run_id));
     if (copy != nullptr && run.home == source) {
       run.lost_commit = OutputHistory(*run.home, out_).CommitsOf(run_id) > 0 &&
                         OutputHistory(*copy, out_).CommitsOf(run_id) == 0;
@@ -247,12 +247,12 @@ void EndingAuditor::NoteRestore(bool of_state, const WatchedStore* source, Watch
     }
     if (of_state && !job.is_local) {
       run.was_restored = true;
-      job.may_be_lost = !state.Stat(JobFile(kStateUrl, JobOfRunId(run_id), kPlanName));
+      job.may_be_lost = !state.Stat(JobFile(kStateUrl, JobOfJobRun(run_id), kPlanName));
       run.lost_real_plan = run.has_opening && run.home != nullptr && VerdictOf(run_id) &&
-                           state.List(JobFile(kStateUrl, JobOfRunId(run_id), "opened")).empty();
+                           state.List(JobFile(kStateUrl, JobOfJobRun(run_id), "opened")).empty();
       run.is_unqueued =
           std::ranges::none_of(state.ListNames(std::string(kStateUrl) + "/queue"),
-                               [&](auto& name) { return name.starts_with(JobOfRunId(run_id)); });
+                               [&](auto& name) { return name.starts_with(JobOfJobRun(run_id)); });
     }
     if (!run.was_restored || Recorded(run_id, "ending")) continue;
     run.reason_may_change |= run.ended_blind;
@@ -283,7 +283,7 @@ void EndingAuditor::NoteRerun(const std::string& job_id) {
   jobs_.at(job_id).last_answer.reset();
   if (!jobs_.at(job_id).met_upheaval) return;
   for (auto& [run_id, run] : runs_) {
-    if (JobOfRunId(run_id) != job_id || run.told == JobStatus::COMMITTED) continue;
+    if (JobOfJobRun(run_id) != job_id || run.told == JobStatus::COMMITTED) continue;
     // `clean` may have given it up meanwhile.
     run.reason_may_change |= run.was_given_up;
     if (!run.has_had_verdict && !Recorded(run_id, "ending")) run.told.reset();
@@ -304,7 +304,7 @@ void EndingAuditor::NoteCancel(const std::string& job_id) {
   jobs_.at(job_id).is_cancelled = true;
   ReachIfHidden("CANCEL");
   for (const auto& [run_id, run] : runs_) {
-    if (JobOfRunId(run_id) != job_id || !run.was_restored || Recorded(run_id, "ending")) continue;
+    if (JobOfJobRun(run_id) != job_id || !run.was_restored || Recorded(run_id, "ending")) continue;
     reached_.insert("CANCEL_AFTER_A_RESTORE");
     ReachIfHidden("CANCEL_AFTER_A_RESTORE");
   }
@@ -318,7 +318,7 @@ void EndingAuditor::Hear(const Address& /*from*/, const std::string& job_id, con
   if (response.has_failure()) {
     // Without a cluster, the records come and go with the output.
     const bool was_given_up = job.is_local && std::ranges::any_of(runs_, [&](const auto& run) {
-                                return JobOfRunId(run.first) == job_id && run.second.was_given_up;
+                                return JobOfJobRun(run.first) == job_id && run.second.was_given_up;
                               });
     const bool is_excused =
         was_given_up || job.may_be_lost || (job.met_upheaval && (job.is_local || !was_accepted));

@@ -192,13 +192,13 @@ BUGS = [
     Bug(
         "spare products that are never dropped",
         "src/cluster/worker/worker_job.cc",
-        "  for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));\n",
+        "  for (const Task& task : orders_.spares()) product_store_->Drop(TaskId::Of(task));\n",
         "",
         "tight-plan",
     ),
     Bug(
         "dropped products whose bytes stay",
-        "src/cluster/worker/shelf.cc",
+        "src/cluster/worker/product_store.cc",
         "  if (products_.erase(task) == 0) return;\n",
         "  if (!products_.contains(task)) return;\n"
         "  scope_.After(1e6, [kept = products_.extract(task).mapped()] {});\n",
@@ -227,7 +227,7 @@ BUGS = [
     ),
     Bug(
         "a waypoint that counts open visits as answered",
-        "src/cluster/worker/trail.cc",
+        "src/cluster/worker/checkpointer.cc",
         "  std::erase_if(counted_,",
         "  for (const uint64_t name : open) answered_[name];\n  std::erase_if(counted_,",
         "owner-lost",

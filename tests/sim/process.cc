@@ -62,7 +62,7 @@ void Process::Perform(std::function<void()> action) {
 void Process::Deliver(const Address& from, Message message, double seconds) {
   auto receive = [this, &from, message = std::move(message)]() mutable {
     if (message.has_ping()) Send(from, Pong());
-    if (message.has_orders()) run_id_ = message.orders().run_id();
+    if (message.has_orders()) plan_id_ = message.orders().plan_id();
     if (node_) node_->Receive(from, std::move(message));
   };
   seconds > 0 ? Post(seconds, std::move(receive)) : Perform(std::move(receive));
@@ -140,7 +140,7 @@ void Process::Execute(Work& work) {
   // The planner's predictions give only the proportions, since it learns them from the job before.
   const double usual_seconds =
       std::min(of_all_runs_.SizeOf(work.cost) * world_.weather.compute_seconds,
-               of_run_[run_id_].SizeOf(work.cost) * world_.weather.most_compute_seconds);
+               of_run_[plan_id_].SizeOf(work.cost) * world_.weather.most_compute_seconds);
   const double fixed_seconds = usual_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
   const double busy = fixed_seconds > 0 ? fixed_seconds : seconds / machine_.threads;
   computed_seconds_ += busy * machine_.cpu_share;

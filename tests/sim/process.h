@@ -105,7 +105,7 @@ class Process final : public Runtime {
   std::map<const Fiber*, Deadline> deadlines_;
   // The compute lane runs one piece of work at a time, on all threads.
   bool computing_ = false;
-  std::string run_id_;  // Of its latest orders.
+  std::string plan_id_;  // Of its latest orders.
   std::map<std::string, Predictions> of_run_;
   Predictions of_all_runs_;
   double computing_until_ = 0;

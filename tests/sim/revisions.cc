@@ -22,7 +22,7 @@ Revisions::Revisions(World& world, const Cast& cast, const std::set<Hazard>& haz
   });
   if (!halves && !has_rival) return;
   world_.send_watchers.emplace_back([this](const Machine& /*from*/, const Message& message) {
-    const auto part = doomed_parts_.extract(message.orders().run_id());
+    const auto part = doomed_parts_.extract(message.orders().plan_id());
     if (!part) return;
     kept_.insert("LOST_KEPT_PART");
     world_.store.Delete(part.mapped());
@@ -72,7 +72,7 @@ void Revisions::OnRevision(const std::string& url) {
   if (heritage.begun().empty() || !dice_.Chance(0.3)) return;
   const Receipt& block = heritage.begun(dice_.Int(0, heritage.begun_size() - 1));
   if (block.carries().empty()) return;
-  const Carry& carry = block.carries(dice_.Int(0, block.carries_size() - 1));
+  const SavedAnswers& carry = block.carries(dice_.Int(0, block.carries_size() - 1));
   world_.timeline.After(dice_.LogReal(0.01, 10),
                         [this, file = WorkingFile(plan, carry.revision(), carry.step(),
                                                   block.task().index())] { world_.store.Delete(file); });

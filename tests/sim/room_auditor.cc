@@ -43,10 +43,10 @@ RoomAuditor::RoomAuditor(World& world) : world_(world) {
 }
 
 void RoomAuditor::ReadPlan(const Orders& orders) {
-  if (orders.run_id().empty() || runs_.contains(orders.run_id())) return;
+  if (orders.plan_id().empty() || runs_.contains(orders.plan_id())) return;
   try {
-    const Plan plan = Ledger(world_.store, kStateUrl).ReadRun(orders.job_id(), orders.run_id());
-    runs_[orders.run_id()] = {plan, PlannedScratchBytes(plan)};
+    const Plan plan = Ledger(world_.store, kStateUrl).ReadRun(orders.job_id(), orders.plan_id());
+    runs_[orders.plan_id()] = {plan, PlannedScratchBytes(plan)};
   } catch (const Error&) {
     // Then no worker can read it either.
     return;
@@ -57,9 +57,9 @@ uint64_t RoomAuditor::ScratchRoom(const Machine& worker, const Heartbeat& heartb
   const uint64_t stripes = heartbeat.ready_stripes_size() + heartbeat.loading_stripes_size();
   // Work that is under way keeps its rows, also after they or their job have been dropped.
   if (worker.process->has_work()) return UINT64_MAX;
-  if (heartbeat.run_id().empty() && stripes == 0) return 0;
-  const auto run = runs_.find(heartbeat.run_id());
-  if (run == runs_.end() || !heartbeat.leaving_run_id().empty()) return UINT64_MAX;
+  if (heartbeat.plan_id().empty() && stripes == 0) return 0;
+  const auto run = runs_.find(heartbeat.plan_id());
+  if (run == runs_.end() || !heartbeat.leaving_plan_id().empty()) return UINT64_MAX;
   const Plan& plan = run->second.plan;
   // Those were counted under their own job's plan.
   if (stripes > 0 && heartbeat.stripes_name() != plan.stripes_name()) return UINT64_MAX;
@@ -89,8 +89,8 @@ void RoomAuditor::Check(const Machine& worker, const Heartbeat& heartbeat) {
   // A pause does not count, since it stops the worker's timers too.
   excess_seconds = scratch_bytes > scratch_room ? excess_seconds + std::min(gap, kBeatSeconds) : 0;
   if (excess_seconds > kLastTimerSeconds) require(scratch_bytes, scratch_room, "bytes of scratch");
-  if (!runs_.contains(heartbeat.run_id())) return;
-  Run& run = runs_.at(heartbeat.run_id());
+  if (!runs_.contains(heartbeat.plan_id())) return;
+  Run& run = runs_.at(heartbeat.plan_id());
   const Plan& plan = run.plan;
   if (heartbeat.has_failed_task()) run.failed_tasks.insert(TaskId::Of(heartbeat.failed_task()));
   if (!heartbeat.running().empty() && !HasMemoryFor(plan, worker.memory_bytes))

@@ -24,7 +24,7 @@
 #include "sim/reference.h"
 #include "sim/revisions.h"
 #include "sim/room_auditor.h"
-#include "sim/small_parcels.h"
+#include "sim/small_tile_batches.h"
 #include "sim/solo.h"
 #include "sim/user.h"
 
@@ -218,7 +218,7 @@ class Scenario {
     world_.send_watchers.emplace_back([this](const Machine& from, const Message& message) {
       const Heartbeat& says = message.heartbeat();
       if (says.has_failure() && cast_.bad.contains(from.address))
-        errors_of_bad_workers_.emplace(RunIdOf(says.run_id()), says.failure().message());
+        errors_of_bad_workers_.emplace(JobRunOf(says.plan_id()), says.failure().message());
     });
     const auto is_their_error = [this](const JobStatus& job) {
       return errors_of_bad_workers_.contains({job.run_id(), job.failure().message()});
@@ -474,12 +474,12 @@ void SayLastWords(int signal) {
 
 Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) {
   if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
-  const SmallParcels parcels(seed);
+  const SmallTileBatches tile_batches(seed);
   Verdict verdict = Scenario(seed, trace, only).Run();
   for (const char* way :
        {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles", "no floors",
         "raised floors", "returned tiles", "taking over", "deposited answers", "lost deposit"}) {
-    if (parcels.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
+    if (tile_batches.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
   }
   return verdict;
 }

@@ -125,7 +125,7 @@ TEST_F(Simulator, ALaterJobsLargerPredictionsDoNotPassTheCapOnTiles) {
   world.timeline.RunFor(1);
   for (int job = 0; job < 8; ++job) {
     Message message;
-    message.mutable_orders()->set_run_id(std::to_string(job));
+    message.mutable_orders()->set_plan_id(std::to_string(job));
     world.Send(world.at("w"), "w", message);
     world.timeline.RunFor(20);
   }

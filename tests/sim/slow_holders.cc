@@ -17,7 +17,7 @@ void SlowHolders::Note(const Machine& to, const Message& message) {
   }
 
   for (const TileKey& key : message.peer().decline().keys()) slow_holder_of_.erase(key.visit());
-  for (const TileKey& key : message.peer().parcel().tiles().keys()) {
+  for (const TileKey& key : message.peer().tile_batch().tiles().keys()) {
     const auto earlier = slow_holder_of_.extract(key.visit());
     if (earlier && earlier.mapped()->process != nullptr) ++tiles_;
     if (to.speed < mean_speed_) slow_holder_of_[key.visit()] = &to;

@@ -188,12 +188,12 @@ uint64_t StandIn::RealLists() const {
   return scale_.probes ? DivideUp(scale_.base_rows, kRowsPerList) : real_.arranging_lists();
 }
 
-double StandIn::FindingBytes(Step::Kind kind) const {
+double StandIn::BroadcastBytes(Step::Kind kind) const {
   return RealLists() * (kind == Step::TRAIN ? row_bytes_ : kListCountBytes);
 }
 
 double StandIn::AnswerBytes(const Question& question, double tiny_rows, double tiny_bytes) const {
-  if (question.has_finding()) return FindingBytes(kinds_.at(question.finding()));
+  if (question.has_broadcast()) return BroadcastBytes(kinds_.at(question.broadcast()));
   if (question.has_slot()) return tiny_rows * base_ratio_ * row_bytes_;
   if (!question.has_products()) return tiny_bytes;
   const Selection::Table table = question.products().selection().table();
@@ -211,8 +211,8 @@ double StandIn::AnswerBytes(const Question& question, double tiny_rows, double t
 }
 
 double StandIn::PayloadBytes(const PeerMessage& message, double tiny_bytes) const {
-  if (message.has_parcel())
-    return message.parcel().packed().floors().merits_size() * query_ratio_ * row_bytes_;
+  if (message.has_tile_batch())
+    return message.tile_batch().packed().floors().merits_size() * query_ratio_ * row_bytes_;
   if (message.has_result()) {
     double candidates = 0;
     for (const TileResult& tile : message.result().tiles())
@@ -224,7 +224,7 @@ double StandIn::PayloadBytes(const PeerMessage& message, double tiny_bytes) cons
            row_bytes_;
   if (!message.has_answer() || !questions_.contains(message.answer().number())) return tiny_bytes;
   const Answer& answer = message.answer();
-  const Batch rows = UnsealBatch(answer.rows(), Hash(message.run_id()) + answer.number());
+  const Batch rows = UnsealBatch(answer.rows(), Hash(message.plan_id()) + answer.number());
   return AnswerBytes(questions_.at(answer.number()), static_cast<double>(rows->num_rows()), tiny_bytes);
 }
 
@@ -239,7 +239,7 @@ double StandIn::ObjectBytes(const std::string& url, double tiny_bytes) const {
   for (size_t step = 0; step < kinds_.size(); ++step) {
     if (url.find(std::format("/step-{}-", step)) == std::string::npos) continue;
     if (kinds_[step] == Step::READ_QUERIES) return range_bytes;
-    return kinds_[step] == Step::SCORE ? list_bytes : FindingBytes(kinds_[step]);
+    return kinds_[step] == Step::SCORE ? list_bytes : BroadcastBytes(kinds_[step]);
   }
   return tiny_bytes;
 }

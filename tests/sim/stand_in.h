@@ -33,7 +33,7 @@ class StandIn {
  private:
   double AnswerBytes(const Question& question, double tiny_rows, double tiny_bytes) const;
   uint64_t RealLists() const;
-  double FindingBytes(Step::Kind kind) const;
+  double BroadcastBytes(Step::Kind kind) const;
 
   const Scale scale_;
   const double row_bytes_ = 8 + 4 * scale_.dims;

@@ -16,7 +16,7 @@ constexpr int kMostTcpTimeouts = 5;
 constexpr double kMessageGapSeconds = 1e-9;  // More than rounding can undo, so that the order holds.
 
 std::string Describe(Message message) {
-  if (message.peer().has_parcel()) message.mutable_peer()->mutable_parcel()->clear_packed();
+  if (message.peer().has_tile_batch()) message.mutable_peer()->mutable_tile_batch()->clear_packed();
   for (int tile = 0; tile < message.peer().result().tiles_size(); ++tile)
     message.mutable_peer()->mutable_result()->mutable_tiles(tile)->clear_candidates();
   google::protobuf::TextFormat::Printer printer;
@@ -111,7 +111,7 @@ void World::Send(Machine& from, const Address& to, Message message) {
   Machine& receiver = at(to);
   Connection& connection = connections_.try_emplace({&from, &receiver}, from, receiver).first->second;
   if (&receiver == &from || (!from.host.empty() && from.host == receiver.host))
-    return Carry(connection, std::move(message), 0);
+    return SavedAnswers(connection, std::move(message), 0);
   ++from.messages;
   if (from.defects.tamper) from.defects.tamper(message);
   if (message.has_peer() && dice.Chance(damage)) DamagePayload(message, dice);
@@ -181,11 +181,11 @@ void World::Propagate(Connection& connection, Message message) {
         std::max(connection.last_arrival + kMessageGapSeconds, timeline.now() + seconds);
     return connection.last_arrival - timeline.now();
   };
-  if (dice.Chance(weather.repeat)) Carry(connection, message, latency());
-  Carry(connection, std::move(message), latency());
+  if (dice.Chance(weather.repeat)) SavedAnswers(connection, message, latency());
+  SavedAnswers(connection, std::move(message), latency());
 }
 
-void World::Carry(Connection& connection, Message message, double seconds) {
+void World::SavedAnswers(Connection& connection, Message message, double seconds) {
   timeline.After(seconds, [this, &connection, message = std::move(message), sender = connection.from.process,
                            drops = drops_]() mutable {
     const Address& from = connection.from.address;

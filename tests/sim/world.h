@@ -232,7 +232,7 @@ class World {
   double Charge(Machine& machine, Message& message);
   void TransmitNext(Connection& connection);
   void Propagate(Connection& connection, Message message);
-  void Carry(Connection& connection, Message message, double seconds);
+  void SavedAnswers(Connection& connection, Message message, double seconds);
 
   std::map<Address, Machine> machines_;
   std::map<std::pair<const Machine*, const Machine*>, Connection> connections_;

@@ -22,8 +22,8 @@ class FinalDeal : public testing::Test {
     layout.set_arranging_lists(2);
     layout.set_most_stripe_rows(60);
     AddStep(plan_, Step::READ_BASE, 1);
-    AddFinding(plan_, Step::DEAL_BASE, 0);
-    findings.early_deal = std::make_shared<Deal>(Deal::Make({{5, 5}, {0, 0}}, 2, 1));
+    AddBroadcast(plan_, Step::DEAL_BASE, 0);
+    broadcasts.early_deal = std::make_shared<Deal>(Deal::Make({{5, 5}, {0, 0}}, 2, 1));
   }
 
   // What the task asks of the keepers, round by round, if the first list has so many of 100 rows.
@@ -39,7 +39,8 @@ class FinalDeal : public testing::Test {
     const Needs needs(plan_);
     std::vector<Batch> inputs;
     std::vector<Selection::Table> asked;
-    for (auto next = needs.Of(task, findings); !next.empty(); next = needs.After(task, findings, inputs)) {
+    for (auto next = needs.Of(task, broadcasts); !next.empty();
+         next = needs.After(task, broadcasts, inputs)) {
       const Selection& selection = next.at(0).selection;
       asked.push_back(selection.table());
       inputs.push_back(AreTallies(selection.table()) ? TallyRanges({&chunk, 1}, selection)
@@ -48,7 +49,7 @@ class FinalDeal : public testing::Test {
     return asked;
   }
 
-  Findings findings;
+  Broadcasts broadcasts;
 
  private:
   Plan plan_;
@@ -63,7 +64,7 @@ TEST_F(FinalDeal, CountsTheListsAndTalliesAgainIfOneDoesNot) {
 }
 
 TEST_F(FinalDeal, BeginsWithTheListsIfThereIsNoEarlyOne) {
-  findings.early_deal = nullptr;
+  broadcasts.early_deal = nullptr;
   EXPECT_THAT(AskedWith(50), ElementsAre(Selection::COUNTS, Selection::TALLIES));
 }
 

@@ -55,8 +55,8 @@ TEST(Needs, EachBlockFindsAllItsQueriesInOneBundle) {
   }
   plan.mutable_steps(2)->set_pass(0);
   plan.mutable_steps(2)->set_writes_result(true);
-  Findings findings;
-  findings.query_deal =
+  Broadcasts broadcasts;
+  broadcasts.query_deal =
       std::make_shared<const Deal>(Deal::Make({{500, 3, 0, 70, 900, 41}, {0, 0, 0, 0, 0, 0}}, kBlocks, 1));
 
   const Needs needs(plan);
@@ -64,7 +64,7 @@ TEST(Needs, EachBlockFindsAllItsQueriesInOneBundle) {
     Task task;
     task.set_step(step);
     task.set_index(index);
-    return needs.Of(task, findings).at(0);
+    return needs.Of(task, broadcasts).at(0);
   };
   for (uint32_t block = 0; block < kBlocks; ++block) {
     const Need queries = need_of(2, block);

@@ -24,7 +24,7 @@ bool AwaitTraining(uint64_t queries) {
   plan.mutable_fleet()->set_threads(1);
   plan.mutable_layout()->set_fewest_workers(100);
   plan.set_worker_bytes(1024 * kMiB);
-  AddFinding(plan, Step::TRAIN);
+  AddBroadcast(plan, Step::TRAIN);
   AddReading(plan, Step::READ_QUERIES, 100, Step::ON_SCRATCH);
   AddDeal(plan, Step::DEAL_QUERIES, 1, queries);
   return std::ranges::count(plan.steps(1).after(), 0) > 0;

@@ -27,7 +27,7 @@ class SavedWork : public testing::Test {
     }
   }
 
-  static Findings Dealt(uint64_t hash) { return {.hashes = {{Step::DEAL_BASE, hash}}}; }
+  static Broadcasts Dealt(uint64_t hash) { return {.hashes = {{Step::DEAL_BASE, hash}}}; }
   Work work() { return {plan_, {store_, pool_, scratch_}}; }
   Task TaskOf(Step::Kind kind) const {
     Task task;
@@ -72,8 +72,8 @@ TEST_F(SavedWork, AWaypointIsFoundOnlyWithTheSameRowsInEachStripe) {
     const Deal deal(Deal::Make(counts, 2, runs));
     const Product chunk{{Selection::COUNTS, KeyedRows(counts.ToBatch())}};
     const auto tallies = ListCounts::In(TallyRanges({&chunk, 1}, deal.SelectRuns(Selection::TALLIES)));
-    const Findings findings{.base_deal = std::make_shared<Deal>(deal.Tallied(tallies))};
-    return WaypointUrl(plan_, plan_.steps(1), *MakePartition(plan_, findings), queries_);
+    const Broadcasts broadcasts{.base_deal = std::make_shared<Deal>(deal.Tallied(tallies))};
+    return WaypointUrl(plan_, plan_.steps(1), *MakePartition(plan_, broadcasts), queries_);
   };
   EXPECT_EQ(url_with(1), url_with(1));
   EXPECT_NE(url_with(1), url_with(2));

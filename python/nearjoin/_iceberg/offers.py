@@ -39,7 +39,7 @@ class Turn(NamedTuple):
 
 class Offer(NamedTuple):
     turn: Turn
-    record: dict[str, Any]  # The ResultOffer of src/job/offer.proto.
+    record: dict[str, Any]  # The IcebergProposal of src/job/iceberg_proposal.proto.
 
     @property
     def is_withdrawn(self) -> bool:

@@ -177,13 +177,13 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
         });
   };
   Forestalling found = co_await forestall();
-  if (found.is_in_doubt) {
+  if (found.is_provisional) {
     Plan request;
     *request.mutable_spec() = submission.spec;
     tries.inputs_are_gone = co_await opinions_.NoWorkerFindsInputs(request).Within(scope_.life());
     if (tries.inputs_are_gone) found = co_await forestall();
   }
-  if (found.is_in_doubt) throw Error(ErrorKind::kUnavailable, refusal.what(), refusal.hint());
+  if (found.is_provisional) throw Error(ErrorKind::kUnavailable, refusal.what(), refusal.hint());
   std::optional<Admission>& winner = found.winner;
   // A cancel may have taken the id meanwhile.
   if (!winner && queue_.Knows(submission.job_id)) {

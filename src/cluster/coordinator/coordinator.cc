@@ -31,7 +31,7 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
     worker.set_memory_bytes(latest.memory_bytes());
     worker.set_sits_out(causes[address]);
     if (!member.alive) continue;
-    worker.set_job_id(JobOfRunId(RunIdOf(latest.run_id())));
+    worker.set_job_id(JobOfJobRun(JobRunOf(latest.plan_id())));
     worker.set_stripes(latest.ready_stripes_size());
     worker.set_tasks(latest.running_size());
     if (latest.busy_seconds() == 0) continue;

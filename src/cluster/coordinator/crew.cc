@@ -57,7 +57,7 @@ void Crew::NoteFailure(const Address& worker, const Failure& failure, std::optio
 void Crew::Recall(size_t wanted) {
   for (const auto& [worker, member] : Given()) {
     // Its error goes with the run that it drops.
-    if (member.latest.draining() || member.latest.run_id() == plan_.run_id()) continue;
+    if (member.latest.draining() || member.latest.plan_id() == plan_.run_id()) continue;
     Record& record = records_.at(worker);
     if (wanted == 0 || !std::exchange(record.may_be_recalled, false)) continue;
     record.is_barred = false;
@@ -130,7 +130,7 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
 
 const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
   const Heartbeat& latest = roster_.members().at(worker).latest;
-  return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
+  return latest.plan_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
 }
 
 // Only a second worker can show that the first is slow, and take its late tasks. One more comes each time
@@ -165,7 +165,7 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
     if (!records_.at(worker).is_barred) able.push_back(worker);
   }
   for (const auto& [worker, member] : roster_.members()) {
-    if (!member.alive || !member.latest.run_id().empty()) continue;
+    if (!member.alive || !member.latest.plan_id().empty()) continue;
     if (std::string lack = LackOf(member.latest, plan_); !lack.empty())
       idle_misfits_[worker] = std::move(lack);
   }
@@ -212,7 +212,7 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
   std::vector<std::tuple<bool, bool, bool, bool, uint64_t, const Address*>> ranking;
   for (const Address& worker : able) {
     const Heartbeat& latest = roster_.members().at(worker).latest;
-    const bool has_state = latest.run_id() == plan_.run_id() ||
+    const bool has_state = latest.plan_id() == plan_.run_id() ||
                            (latest.stripes_name() == plan_.stripes_name() && !latest.ready_stripes().empty());
     ranking.emplace_back(ailing_.contains(worker), worker == witness_, !members_.contains(worker), !has_state,
                          Hash(worker), &worker);

@@ -34,15 +34,15 @@ const std::string& Crews::JobOf(const Address& worker) const {
 }
 
 const Scheduler* Crews::SchedulerOf(const QueuedJob& job) const {
-  const auto stint = stints_.find(job.id());
-  return stint == stints_.end() ? nullptr : stint->second.scheduler();
+  const auto runner = runners_.find(job.id());
+  return runner == runners_.end() ? nullptr : runner->second.scheduler();
 }
 
 std::string Crews::HolderOf(const Address& worker, const Heartbeat& latest) const {
-  const auto inherited = queue_.jobs().find(JobOfRunId(RunIdOf(latest.run_id())));
+  const auto inherited = queue_.jobs().find(JobOfJobRun(JobRunOf(latest.plan_id())));
   if (inherited != queue_.jobs().end() && inherited->second.stage == kQueued && !inherited->second.finished)
     return inherited->first;
-  return stints_.contains(JobOf(worker)) ? JobOf(worker) : "";
+  return runners_.contains(JobOf(worker)) ? JobOf(worker) : "";
 }
 
 int64_t Crews::PriorityOf(const QueuedJob& job) const {
@@ -122,8 +122,8 @@ void Crews::Thin(std::vector<Candidate>& line) const {
   line = std::move(kept);
 }
 
-Crews::Changes Crews::Deal(double now) {
-  std::erase_if(seats_, [&](const auto& seat) { return !stints_.contains(seat.first); });
+Crews::Changes Crews::Divide(double now) {
+  std::erase_if(seats_, [&](const auto& seat) { return !runners_.contains(seat.first); });
   std::vector<Candidate> line = Rank(now);
   wanting_.clear();
   Thin(line);
@@ -147,7 +147,7 @@ Crews::Changes Crews::Deal(double now) {
   }
   // A job that runs alone has nobody to spare.
   if (seats.size() == 1) seats.begin()->second.priority = line.front().job->plan->schedule().priority();
-  for (const std::string& job_id : stints_ | std::views::keys) {
+  for (const std::string& job_id : runners_ | std::views::keys) {
     if (!seats.contains(job_id)) changes.stopped.push_back(job_id);
   }
   seats_ = std::move(seats);
@@ -162,7 +162,7 @@ double Crews::StakeOf(const Address& worker, const Heartbeat& latest, const Queu
   const Scheduler* scheduler = SchedulerOf(job);
   if (scheduler != nullptr && scheduler->crew().IsOut(worker)) return std::numeric_limits<double>::infinity();
   if (scheduler != nullptr ? !scheduler->crew().members().contains(worker)
-                           : RunIdOf(latest.run_id()) != RunIdOf(*job.plan))
+                           : JobRunOf(latest.plan_id()) != JobRunOf(*job.plan))
     return 0;
   const double served = JobOf(worker) == job.id() ? now - placings_.at(worker).since : 0;
   return 1 + served + latest.products_size() + latest.running_size();

@@ -8,12 +8,12 @@
 #include <unordered_map>
 #include <vector>
 
+#include "cluster/coordinator/job_runner.h"
 #include "cluster/coordinator/shares.h"
-#include "cluster/coordinator/stint.h"
 
 namespace nearjoin {
 
-using Stints = std::map<std::string, Stint>;  // By job.
+using JobRunners = std::map<std::string, JobRunner>;  // By job.
 
 class Crews {
  public:
@@ -23,11 +23,11 @@ class Crews {
     std::set<std::string> resized;
   };
 
-  Crews(const Roster& roster, const JobQueue& queue, const Stints& stints)
-      : roster_(roster), queue_(queue), stints_(stints) {}
+  Crews(const Roster& roster, const JobQueue& queue, const JobRunners& runners)
+      : roster_(roster), queue_(queue), runners_(runners) {}
 
-  // Divides the workers afresh. The caller then makes the stints match.
-  Changes Deal(double now);
+  // Divides the workers afresh. The caller then makes the runners match.
+  Changes Divide(double now);
   // Empty if it is given to none.
   const std::string& JobOf(const Address& worker) const;
   // Whether another job could use this one's workers, or its turn at their rows, and is likely to do better.
@@ -64,7 +64,7 @@ class Crews {
 
   const Roster& roster_;
   const JobQueue& queue_;
-  const Stints& stints_;
+  const JobRunners& runners_;
   std::map<std::string, Seat> seats_;
   uint64_t seats_taken_ = 0;
   std::unordered_map<Address, Placing> placings_;

@@ -149,9 +149,9 @@ Detached Election::LookInto(Plea plea) {
   const bool was_silent = !plea.silent_url().empty() && (has_failed_to_look_ || is_late);
   has_failed_to_look_ = !has_answer;
   // A bucket's own retries hide the end of an outage, so the leader must plead a second time.
-  const bool is_first_plea = is_bucket && runtime_.Now() > may_relieve_at_ + kReliefSeconds;
+  const bool is_first_plea = is_bucket && runtime_.Now() > may_relieve_at_ + kTakeOverStuckSeconds;
   if (has_answer && (was_silent || is_first_plea)) {
-    may_relieve_at_ = runtime_.Now() + kReliefSeconds + kTakeOverSeconds;
+    may_relieve_at_ = runtime_.Now() + kTakeOverStuckSeconds + kTakeOverSeconds;
   } else if (has_answer && Relieve()) {
     may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
   }
@@ -217,7 +217,7 @@ Future<std::optional<uint64_t>> Election::Consider() {
     // truth, and stays to tell why jobs wait.
     if (error.kind() != ErrorKind::kUnavailable) {
       Become(std::nullopt);
-      opinions_.DoubtState(error);
+      opinions_.QuestionState(error);
     }
     throw;
   }

@@ -177,9 +177,9 @@ bool JobQueue::AwaitsWorkers(const QueuedJob& job) const {
 }
 
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
-  const std::string run = RunIdOf(plan);
+  const std::string run = JobRunOf(plan);
   return roster_.Any([&](const Heartbeat& latest) {
-    return RunIdOf(latest.run_id()) == run || RunIdOf(latest.leaving_run_id()) == run;
+    return JobRunOf(latest.plan_id()) == run || JobRunOf(latest.leaving_plan_id()) == run;
   });
 }
 
@@ -189,13 +189,14 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   job.faulty_since = job.faulty_since.value_or(now);
   if (fault.kind() != ErrorKind::kUnavailable) {
     job.stuck_since = job.stuck_since.value_or(now);
-  } else if (now - *job.faulty_since > kReliefSeconds && now - state_answered_at_ < 2 * kQueuePollSeconds) {
+  } else if (now - *job.faulty_since > kTakeOverStuckSeconds &&
+             now - state_answered_at_ < 2 * kQueuePollSeconds) {
     job.is_held_up = true;
   }
 }
 
 bool JobQueue::HasLongBeenStuck(const QueuedJob& job) const {
-  return alone_ || (job.stuck_since && runtime_.Now() - *job.stuck_since > kReliefSeconds);
+  return alone_ || (job.stuck_since && runtime_.Now() - *job.stuck_since > kTakeOverStuckSeconds);
 }
 
 // If this leader has never seen the output, its own mount is probably missing.
@@ -311,7 +312,7 @@ Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& 
       .is_witness = job.is_own || hooks_.is_witness(job.id()),
       // A cancel takes the job off the queue after as long as a fault takes to count.
       .counts = HasLongBeenStuck(job) || job.cancelled_at ? kLasting : kNone,
-      .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kReliefSeconds};
+      .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kTakeOverStuckSeconds};
   const bool reads_base = proposal.status().state() == JobStatus::COMMITTED &&
                           MayLackBaseRows(*job.plan, proposal.status().report());
   if (reads_base && options.counts == kLasting && !alone_) {
@@ -322,7 +323,7 @@ Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& 
 
 // Only a cancel does not wait a passing fault out.
 void JobQueue::NoteUnknown(QueuedJob& job, const Error& fault) const {
-  job.is_unknown = job.cancelled_at ? runtime_.Now() - *job.cancelled_at > kReliefSeconds
+  job.is_unknown = job.cancelled_at ? runtime_.Now() - *job.cancelled_at > kTakeOverStuckSeconds
                                     : fault.kind() != ErrorKind::kUnavailable && HasLongBeenStuck(job);
 }
 

@@ -33,7 +33,7 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
                 .end = std::bind_front(&Leader::End, this),
-                .on_queued = std::bind_front(&Leader::DealSoon, this),
+                .on_queued = std::bind_front(&Leader::DivideWorkersSoon, this),
                 .prove_lead =
                     [&store = runtime.store(), options, epoch] {
                       Require(options.alone || IsLatestEpoch(store, options.state_url, epoch),
@@ -56,12 +56,12 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
                    }} {}
 
 Scheduler* Leader::SchedulerOf(const std::string& job_id) const {
-  const auto stint = stints_.find(job_id);
-  return stint == stints_.end() ? nullptr : stint->second.scheduler();
+  const auto runner = runners_.find(job_id);
+  return runner == runners_.end() ? nullptr : runner->second.scheduler();
 }
 
 void Leader::WithSchedulerOf(const std::string& job_id, const std::function<void(Scheduler&)>& call) {
-  // The id is copied, since it may be the key of a stint that ends.
+  // The id is copied, since it may be the key of a runner that ends.
   if (Scheduler* scheduler = SchedulerOf(job_id)) Contain(std::string(job_id), [&] { call(*scheduler); });
 }
 
@@ -83,26 +83,26 @@ void Leader::Tick() {
   has_fleet_changed_ = false;
   const double seconds = kTickSeconds * std::exchange(skipped_ticks_, 0);
   const double now = runtime_.Now();
-  const bool goes_well = std::ranges::any_of(stints_ | std::views::values, &Stint::goes_well);
+  const bool goes_well = std::ranges::any_of(runners_ | std::views::values, &JobRunner::goes_well);
   for (auto& [job_id, job] : queue_.jobs()) {
-    if (job.faulty_since || (job.has_crew() && stints_.at(job_id).may_be_held_up()))
+    if (job.faulty_since || (job.has_crew() && runners_.at(job_id).may_be_held_up()))
       context_.opinions.SuspectSharesOf(job.plan->spec());
     if (goes_well) job.rest.NoteSoundWork(seconds);
     job.is_new = false;  // Its output may go down while it waits.
     Contain(job_id, [&] {
-      if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
+      if (job.has_crew() && runners_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
     });
   }
   WatchTablesOfQueue();
-  Deal();
+  DivideWorkers();
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
     if (job.is_being_planned) continue;
     Contain(job.id(), [&] { replanner_.Look(job, SchedulerOf(job.id())); });
     if (job.stage == kQueued && job.plan->steps().empty() && !queue_.AwaitsWorkers(job) && roster_.complete())
       PlanAhead(job);
   }
-  for (auto stint = stints_.begin(); stint != stints_.end();)
-    WithSchedulerOf(stint++->first, &Scheduler::Tick);
+  for (auto runner = runners_.begin(); runner != runners_.end();)
+    WithSchedulerOf(runner++->first, &Scheduler::Tick);
 }
 
 // One fault often takes the tables of a whole backlog, whose jobs must not each hold the workers to find that
@@ -111,7 +111,7 @@ void Leader::WatchTablesOfQueue() {
   const auto jobs = queue_.jobs() | std::views::values;
   const bool has_fault =
       std::ranges::any_of(jobs, [](const QueuedJob& job) { return job.faulty_since && !job.stuck_since; }) ||
-      std::ranges::any_of(stints_ | std::views::values, &Stint::may_be_held_up);
+      std::ranges::any_of(runners_ | std::views::values, &JobRunner::may_be_held_up);
   const bool is_held_up = std::ranges::any_of(jobs, &QueuedJob::is_held_up);
   const auto is_in_line = [&](const QueuedJob& job) {
     return !job.has_crew() && !job.is_ending() && !job.shortage && !job.stuck_since &&
@@ -143,15 +143,15 @@ void Leader::WatchTablesOfQueue() {
   }
 }
 
-void Leader::DealSoon() {
-  if (!is_deal_due_) scope_.After(0, [this] { Deal(); });
-  is_deal_due_ = true;
+void Leader::DivideWorkersSoon() {
+  if (!is_division_due_) scope_.After(0, [this] { DivideWorkers(); });
+  is_division_due_ = true;
 }
 
-void Leader::Deal() {
-  is_deal_due_ = false;
+void Leader::DivideWorkers() {
+  is_division_due_ = false;
   if (is_halted_ || !queue_.is_known() || clients_.MayLackShares()) return;
-  const auto [stopped, started, resized] = crews_.Deal(runtime_.Now());
+  const auto [stopped, started, resized] = crews_.Divide(runtime_.Now());
   for (const std::string& job_id : stopped) {
     note_(std::format("job {} gives its workers to another", job_id));
     Release(*queue_.Find(job_id), kQueued);
@@ -159,7 +159,7 @@ void Leader::Deal() {
   for (const std::string& job_id : resized) WithSchedulerOf(job_id, &Scheduler::Tick);
   for (const std::string& job_id : started)
     Contain(job_id,
-            [&] { stints_.try_emplace(job_id, context_, *queue_.Find(job_id)).first->second.Start(); });
+            [&] { runners_.try_emplace(job_id, context_, *queue_.Find(job_id)).first->second.Start(); });
 }
 
 void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
@@ -176,8 +176,8 @@ void Leader::Release(QueuedJob& job, QueuedJob::Stage next) {
   job.figures.clear_waits_for();
   job.figures.clear_queries_per_second();
   job.stage = next;
-  stints_.erase(job.id());
-  DealSoon();
+  runners_.erase(job.id());
+  DivideWorkersSoon();
 }
 
 void Leader::Rest(QueuedJob& job) {
@@ -215,7 +215,7 @@ Detached Leader::PlanAhead(QueuedJob& job) {
 
 void Leader::Halt() {
   is_halted_ = true;
-  while (!stints_.empty()) Release(stints_.begin()->second.job(), kQueued);
+  while (!runners_.empty()) Release(runners_.begin()->second.job(), kQueued);
 }
 
 // The latest, since one whose ending is unknown may stay for good.
@@ -234,15 +234,15 @@ void Leader::Cancel(QueuedJob& job) {
 
 void Leader::End(QueuedJob& job, Outcome proposal) {
   if (job.is_ending()) return;
-  stints_.erase(job.id());
+  runners_.erase(job.id());
   savings_.erase(job.id());
   queue_.End(job, std::move(proposal));
-  DealSoon();
+  DivideWorkersSoon();
 }
 
 void Leader::OnEnded(const JobStatus& ending) {
   note_(std::format("job {} ends as {}", ending.job_id(), StateName(ending)));
-  DealSoon();
+  DivideWorkersSoon();
 }
 
 // A new worker may be what a resting job lacks.
@@ -273,7 +273,7 @@ void Leader::SendOrders(const Address& worker) {
   Scheduler* scheduler = SchedulerFor(worker);
   if (scheduler == nullptr) {
     // While its job may yet go on, here or under another leader, a worker keeps what it holds.
-    const QueuedJob* job = queue_.Find(JobOfRunId(RunIdOf(roster_.members().at(worker).latest.run_id())));
+    const QueuedJob* job = queue_.Find(JobOfJobRun(JobRunOf(roster_.members().at(worker).latest.plan_id())));
     if (!queue_.is_known() || (job != nullptr && !job->is_ending())) return;
   }
   Message message;
@@ -352,7 +352,7 @@ Report Leader::DescribeJobs(ClusterStatus& status) const {
       *status.add_jobs() = past;
     if (past.has_report()) latest = past.report();
   }
-  if (!stints_.empty()) latest.Clear();
+  if (!runners_.empty()) latest.Clear();
   std::vector<const QueuedJob*> line;
   for (const QueuedJob& job : queue_.jobs() | std::views::values) line.push_back(&job);
   std::ranges::sort(line, {},

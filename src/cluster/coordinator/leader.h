@@ -42,9 +42,9 @@ class Leader {
   void WithSchedulerOf(const std::string& job_id, const std::function<void(Scheduler&)>& call);
   // Runs a step of one job. If that throws, the job fails and the others go on.
   void Contain(const std::string& job_id, const std::function<void()>& step);
-  void Deal();
+  void DivideWorkers();
   void WatchTablesOfQueue();
-  void DealSoon();
+  void DivideWorkersSoon();
   // Takes the job off its crew, with all that it has finished. The workers keep what they hold until another
   // job gets them.
   void Release(QueuedJob& job, QueuedJob::Stage next);
@@ -75,17 +75,17 @@ class Leader {
   std::function<void(const std::string&)> note_;
 
   bool is_halted_ = false;
-  bool is_deal_due_ = false;
+  bool is_division_due_ = false;
   uint32_t skipped_ticks_ = 0;  // Since the last review, as is the next.
   bool has_fleet_changed_ = false;
   double grew_at_ = runtime_.Now();  // When a worker last joined.
   Scope scope_{runtime_};
   JobQueue queue_;
   ClientService clients_;
-  const Stint::Context context_;
-  Stints stints_;
+  const JobRunner::Context context_;
+  JobRunners runners_;
   std::map<std::string, Scope> savings_;  // Of the progress of jobs that have left a crew, until they end.
-  Crews crews_{roster_, queue_, stints_};
+  Crews crews_{roster_, queue_, runners_};
   Replanner replanner_{context_, crews_, alone_,
                        [this](QueuedJob& job) { Release(job, QueuedJob::Stage::kQueued); }};
   uint64_t sequence_ = 0;  // Of orders.

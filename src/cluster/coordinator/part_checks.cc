@@ -12,7 +12,7 @@ namespace nearjoin {
 namespace {
 
 // A file system that keeps checksums shows damage as a failed read, like a passing fault.
-constexpr double kUnreadableSeconds = 3 * kReliefSeconds;
+constexpr double kUnreadableSeconds = 3 * kTakeOverStuckSeconds;
 
 PartChecks::Found UnlessOutputIsLost(Store& store, const Plan& plan,
                                      const std::function<std::vector<Task>()>& find, bool is_repeat = false) {

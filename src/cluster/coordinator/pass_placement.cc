@@ -49,8 +49,8 @@ void PassPlacement::Hear(const Address& worker) {
 }
 
 bool PassPlacement::CanLoad(const TaskBoard& board) const {
-  const std::optional<uint32_t> finding = FindingToLoad(job_.plan);
-  return !finding || board.IsFinished(*finding);
+  const std::optional<uint32_t> broadcast = BroadcastToLoad(job_.plan);
+  return !broadcast || board.IsFinished(*broadcast);
 }
 
 bool PassPlacement::Place(const TaskBoard& board) {
@@ -100,7 +100,7 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
 }
 
 // No worker gets more than its share. The blocks that are left over go to whoever has room.
-Step PassPlacement::WithHomes(Step step) const {
+Step PassPlacement::WithPreferences(Step step) const {
   if (!copies_ || home_stripes_.empty() || job_.plan.layout().passes() > 1) return step;
   const std::span all(home_stripes_);
   const auto homes = step.kind() == Step::SCORE ? all.first(step.tasks()) : all.last(step.tasks());
@@ -117,7 +117,7 @@ Step PassPlacement::WithHomes(Step step) const {
     blocks_of[best != own.end() && blocks_of[*best].size() < share ? *best : ""].push_back(block);
   }
   for (const auto& [worker, own] : blocks_of) {
-    Step::Home& home = *step.add_homes();
+    Step::Preference& home = *step.add_homes();
     home.set_worker(worker);
     home.mutable_tasks()->Assign(own.begin(), own.end());
   }

@@ -18,7 +18,7 @@ class PassPlacement : public Placement {
   void Hear(const Address& worker) override;
   bool Place(const TaskBoard& board) override;
   void Relieve(const TaskBoard& board, bool is_store_busy) override;
-  Step WithHomes(Step step) const override;
+  Step WithPreferences(Step step) const override;
   bool HoldsUp(const Step& step) const override { return step.has_pass() && !(copies_ && copies_->Ready()); }
   bool IsLoading(const TaskBoard& board) const override { return !IsWhole() && CanLoad(board); }
   bool IsWhole() const override { return !copies_ || copies_->Ready(); }

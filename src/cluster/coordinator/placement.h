@@ -30,7 +30,7 @@ class Placement {
   static std::unique_ptr<Placement> Of(const Job& job);
   virtual ~Placement() = default;
 
-  // The workers that came with rows of an earlier job, and so with the findings for those.
+  // The workers that came with rows of an earlier job, and so with the broadcasts for those.
   const std::set<Address>& warm_workers() const { return warm_workers_; }
   virtual bool IsWarm() const { return false; }  // They have all the rows.
 
@@ -44,7 +44,7 @@ class Placement {
   // Once a tick, it may move work to other workers.
   virtual void Relieve(const TaskBoard& /*board*/, bool /*is_store_busy*/) {}
   // Gives homes to the blocks or the bundles of this step, if they are best off on the holders of their rows.
-  virtual Step WithHomes(Step step) const { return step; }
+  virtual Step WithPreferences(Step step) const { return step; }
 
   // Whether the step's tasks wait for rows that no worker has ready.
   virtual bool HoldsUp(const Step& /*step*/) const { return false; }

@@ -9,7 +9,7 @@ namespace nearjoin {
 class Replanner {
  public:
   // `on_revised` is called once a job's next revision is in the store.
-  Replanner(const Stint::Context& context, const Crews& crews, bool alone,
+  Replanner(const JobRunner::Context& context, const Crews& crews, bool alone,
             std::function<void(QueuedJob&)> on_revised)
       : context_(context), crews_(crews), alone_(alone), on_revised_(std::move(on_revised)) {}
 
@@ -22,7 +22,7 @@ class Replanner {
   static std::vector<Machine> ThoseGrown(QueuedJob& job, const Scheduler& scheduler);
   Detached Revise(QueuedJob& job, const Scheduler* scheduler, std::vector<Machine> machines);
 
-  const Stint::Context& context_;
+  const JobRunner::Context& context_;
   const Crews& crews_;
   const bool alone_;
   std::function<void(QueuedJob&)> on_revised_;

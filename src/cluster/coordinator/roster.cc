@@ -14,7 +14,7 @@ namespace {
 uint64_t PairsBetween(const Heartbeat& earlier, const Heartbeat& later) {
   const uint64_t before = earlier.counters().pairs();
   const uint64_t after = later.counters().pairs();
-  return earlier.run_id() == later.run_id() && before <= after ? after - before : after;
+  return earlier.plan_id() == later.plan_id() && before <= after ? after - before : after;
 }
 
 }  // namespace

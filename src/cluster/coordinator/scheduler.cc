@@ -65,7 +65,7 @@ void Scheduler::ReviewCrew() {
       crew_.Review(now, budget_.HasAnsweredLately(now) && !budget_.IsBusy(now), suspects_.WantsWitness());
   for (const Address& worker : left) Discharge(worker);
   for (const Address& worker : joined) Enlist(worker);
-  for (const Address& worker : turned) Turn(worker);
+  for (const Address& worker : turned) ChangeRole(worker);
   for (const Address& worker : left) {
     if (roster_.members().contains(worker)) changed_.insert(worker);
   }
@@ -95,7 +95,7 @@ std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   return board_.Remove(worker);
 }
 
-void Scheduler::Turn(const Address& worker) {
+void Scheduler::ChangeRole(const Address& worker) {
   board_.ReleaseTasks(worker);
   budget_.Remove(worker);
   budget_.Add(worker, HeartbeatOf(worker).store());
@@ -149,8 +149,8 @@ void Scheduler::Hear(const Address& worker) {
     if (heartbeat.has_failed_task()) board_.Reopen(task, suspects_.NoteFailure(task));
     return ReviewCrew();
   }
-  if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
-  if (!heartbeat.run_id().empty()) motion_.Hear(worker, heartbeat, now);
+  if (!heartbeat.plan_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
+  if (!heartbeat.plan_id().empty()) motion_.Hear(worker, heartbeat, now);
   if (!crew_.OnlyServes(worker)) budget_.NoteUse(worker, heartbeat.store(), now);
   const std::string& trouble =
       heartbeat.trouble().empty() ? heartbeat.scratch().complaint() : heartbeat.trouble();
@@ -232,13 +232,13 @@ void Scheduler::Tick() {
     laggards_ = board_.Laggards(crew_.members());
   }
   ShareChecks();
-  // The products that a task takes may wait for any earlier finding, as rows wait for their lists.
-  bool awaits_finding = false;
+  // The products that a task takes may wait for any earlier broadcast, as rows wait for their lists.
+  bool awaits_broadcast = false;
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
     for (uint32_t earlier = 0; earlier < number; ++earlier)
-      awaits_finding |= StepAt(plan_, earlier).keeping() == Step::FINDING && !board_.IsSettled(earlier);
-    if (placement_->HoldsUp(step) || (awaits_finding && !step.reads_input()) || board_.IsStalled(number) ||
+      awaits_broadcast |= StepAt(plan_, earlier).keeping() == Step::FINDING && !board_.IsSettled(earlier);
+    if (placement_->HoldsUp(step) || (awaits_broadcast && !step.reads_input()) || board_.IsStalled(number) ||
         (step.has_overlaps() && !board_.LeasesOf(step.overlaps()).has_done_awaited()))
       board_.LeasesOf(number).Excuse(now);
     if (IsBlock(step)) Widen(number);
@@ -365,15 +365,15 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
     return crew_.IsWorking(home) && crew_.MayWorkAt(home, number) && !roster_.IsSuspected(home) &&
            board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
   };
-  // Any other worker would need the base read again for a finding that these have kept.
+  // Any other worker would need the base read again for a broadcast that these have kept.
   if (KindAt(plan_, number).stays_with_stripes && !placement_->warm_workers().contains(worker) &&
       std::ranges::any_of(placement_->warm_workers(), can_work))
     return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number);
       !step.homes().empty() || step.kind() == Step::SCORE || step.kind() == Step::BUNDLE_QUERIES) {
-    if (!homes_.contains(number))
-      homes_.try_emplace(number, step.homes().empty() ? placement_->WithHomes(step) : step);
-    TaskHomes& homes = homes_.at(number);
+    if (!preferred_.contains(number))
+      preferred_.try_emplace(number, step.homes().empty() ? placement_->WithPreferences(step) : step);
+    PreferredWorkers& homes = preferred_.at(number);
     if (homes.Grant(worker, leases, runtime_.Now(), can_work)) return true;
     // A block costs little more on another owner, so it does not wait.
     if (!step.homes().empty() && homes.AreKept(leases, runtime_.Now()))
@@ -407,7 +407,7 @@ void Scheduler::Dispatch() {
   Place();
   meter_.Observe(board_, placement_->IsLoading(board_), crew_.members().size(), runtime_.Now());
   if (board_.done()) CheckParts();
-  // When a step finishes, everyone may have new tasks, routes or findings.
+  // When a step finishes, everyone may have new tasks, routes or broadcasts.
   bool has_moved_on = false;
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
@@ -419,7 +419,7 @@ void Scheduler::Dispatch() {
   const std::set<Address>& crew = crew_.members();
   routes_.Publish(crew, board_, *placement_);
   changed_.merge(placement_->TakeChanged());
-  // The roots of the relay tree fetch a finding for all the others.
+  // The roots of the relay tree fetch a broadcast for all the others.
   for (const Address& root : routes().table().Roots()) {
     if (has_moved_on) changed_.insert(root);
   }
@@ -520,7 +520,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   const bool takes_part = crew_.members().contains(worker);
   if (!takes_part && !crew_.StandsBy(worker)) return;
   orders.set_incarnation(roster_.members().at(worker).latest.incarnation());
-  orders.set_run_id(plan_.run_id());
+  orders.set_plan_id(plan_.run_id());
   orders.set_job_id(plan_.job_id());
   orders.set_state_url(plan_.state_url());
   orders.set_routes_name(routes().name());
@@ -530,7 +530,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   for (const TaskId task : Trials()) *orders.add_trials() = task.ToProto();
   for (const TaskId task : board_.SparesOf(worker)) *orders.add_spares() = task.ToProto();
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
-    if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
+    if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_broadcasts(step);
   }
   orders.set_only_serves(crew_.OnlyServes(worker));
   orders.set_checks_links(crew_.health().HasBrokenLink(worker));

@@ -14,11 +14,11 @@
 #include "cluster/coordinator/motion.h"
 #include "cluster/coordinator/part_checks.h"
 #include "cluster/coordinator/placement.h"
+#include "cluster/coordinator/preferred_workers.h"
 #include "cluster/coordinator/route_book.h"
 #include "cluster/coordinator/store_budget.h"
 #include "cluster/coordinator/suspect_tasks.h"
 #include "cluster/coordinator/task_board.h"
-#include "cluster/coordinator/task_homes.h"
 #include "cluster/scope.h"
 #include "job/commit.h"
 
@@ -74,7 +74,7 @@ class Scheduler {
   void ReviewCrew();
   void Enlist(const Address& worker);
   std::vector<TaskId> Discharge(const Address& worker);
-  void Turn(const Address& worker);  // See Crew::Changes.
+  void ChangeRole(const Address& worker);  // See Crew::Changes.
   void Hear(const Address& worker);
   // It was asked to stop, its tasks are done, and others hold its rows.
   bool MayLeave(const Address& worker) const;
@@ -115,7 +115,7 @@ class Scheduler {
   StoreBudget budget_;
   SuspectTasks suspects_;
   Lineup lineup_;
-  std::map<uint32_t, TaskHomes> homes_;  // By step.
+  std::map<uint32_t, PreferredWorkers> preferred_;  // By step.
   RouteBook routes_;
   Progress unsaved_;
   std::set<Address> changed_;  // Their orders may differ from the last ones sent.

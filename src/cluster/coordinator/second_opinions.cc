@@ -83,7 +83,7 @@ Detached SecondOpinions::CheckState() {
       if (!may_lead()) {
         std::tie(identity, state_is_confirmed_) = co_await scope_.Try(read, Scope::Lane::kLease);
         runtime_.store().Expect(identity);
-        has_polled_ = is_doubted_ = false;
+        has_polled_ = is_questioned_ = false;
         earlier_jobs_ = co_await scope_.Try(
             std::bind_front(&Ledger::KnownJobs, Ledger(runtime_.store(), state_url_)), Scope::Lane::kLease);
       }
@@ -102,7 +102,7 @@ Detached SecondOpinions::CheckState() {
               std::format("the workers find other records in {} than this coordinator", state_url_),
               "give every node the same --state folder: is it mounted on this machine?");
   }
-  is_doubted_ = false;
+  is_questioned_ = false;
   if (!std::exchange(state_is_confirmed_, true))
     co_await scope_.Insist([&store = runtime_.store(), note_url] { store.Put(note_url, ""); });
 }
@@ -113,8 +113,8 @@ Future<bool> SecondOpinions::ReadConfirmation() {
   co_return state_is_confirmed_ |= is_noted;
 }
 
-void SecondOpinions::DoubtState(const Error& cause) {
-  is_doubted_ = !state_is_confirmed_ && cause.kind() == ErrorKind::kUsage;
+void SecondOpinions::QuestionState(const Error& cause) {
+  is_questioned_ = !state_is_confirmed_ && cause.kind() == ErrorKind::kUsage;
 }
 
 Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker,
@@ -232,7 +232,7 @@ Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
   if (standbys.empty() || !*asker) co_return false;
   OpinionQuestion question;
   *question.mutable_submit() = std::move(submit);
-  co_return (co_await Poll(question, std::nullopt, kReliefSeconds, standbys)).same > 0;
+  co_return (co_await Poll(question, std::nullopt, kTakeOverStuckSeconds, standbys)).same > 0;
 }
 
 void SecondOpinions::SuspectSharesOf(const JobSpec& spec) {

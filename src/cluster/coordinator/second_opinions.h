@@ -41,9 +41,9 @@ class SecondOpinions {
   Detached CheckState();
   // The folder has failed its check. One that workers have found is waited for. Any other may have been the
   // bare mount point, so what is there now gets its chance.
-  void DoubtState(const Error& cause);
+  void QuestionState(const Error& cause);
   // The workers have answered, and no other identity was found by more of them.
-  bool may_lead() const { return has_polled_ && !is_doubted_ && !state_fault_; }
+  bool may_lead() const { return has_polled_ && !is_questioned_ && !state_fault_; }
   // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
   bool state_is_confirmed() const { return state_is_confirmed_; }
   // The same, after a look at whether another coordinator has had it confirmed since this one began.
@@ -95,15 +95,15 @@ class SecondOpinions {
   const Roster& roster_;
   std::function<bool()> take_over_;
   bool has_polled_ = false;
-  bool is_doubted_ = false;
+  bool is_questioned_ = false;
   bool state_is_confirmed_ = true;
   std::optional<Error> state_fault_;
   std::optional<std::set<std::string>> earlier_jobs_;  // That the folder had when this process first read it.
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;
-  TableWatch suspects_{runtime_,
-                       {.looks_at_once = 1, .pause_seconds = kRenewSeconds, .dead_seconds = kReliefSeconds}};
+  TableWatch suspects_{
+      runtime_, {.looks_at_once = 1, .pause_seconds = kRenewSeconds, .dead_seconds = kTakeOverStuckSeconds}};
   Scope scope_{runtime_};
 };
 

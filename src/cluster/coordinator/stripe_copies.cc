@@ -157,7 +157,7 @@ void StripeCopies::NoteReady(const Address& worker, uint32_t stripe, double now)
 void StripeCopies::Assign(const Address& worker, uint32_t index, double now) {
   Copy copy{.since = now};
   for (const auto& [holder, other] : copies_[index]) {
-    if (other.ready || holder == HomeOf(layout_, index)) copy.sources.push_back(holder);
+    if (other.ready || holder == CacheOwnerOf(layout_, index)) copy.sources.push_back(holder);
   }
   for (const auto& [holder, ready] : retiring_) {
     if (ready.contains(index)) copy.sources.push_back(holder);
@@ -172,11 +172,12 @@ void StripeCopies::Assign(const Address& worker, uint32_t index, double now) {
   reloads_ += placed_ ? 1 : 0;
 }
 
-void StripeCopies::FillHomes(double now) {
+void StripeCopies::FillCacheOwners(double now) {
   for (uint32_t index = 0; !layout_.homes().empty() && index < copies_.size(); ++index) {
-    const auto home = held_.find(HomeOf(layout_, index));
-    if (copies_[index].empty() && home != held_.end() && home->second.size() < layout_.stripes_per_worker())
-      Assign(home->first, index, now);
+    const auto cache_owner = held_.find(CacheOwnerOf(layout_, index));
+    if (copies_[index].empty() && cache_owner != held_.end() &&
+        cache_owner->second.size() < layout_.stripes_per_worker())
+      Assign(cache_owner->first, index, now);
   }
 }
 
@@ -377,7 +378,7 @@ void StripeCopies::Repair(double now, bool is_churned) {
   are_lives_short_ = is_churned && (were_lives_short || now - leaver_joined_at_ < 2 * load_seconds_);
   needs_repair_ |= were_lives_short && !are_lives_short_;
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
-  FillHomes(now);
+  FillCacheOwners(now);
   if (is_churned) Fill(now, /*parts_cohorts=*/true);
   Fill(now, /*parts_cohorts=*/false);
   for (int round = 0;

@@ -90,7 +90,7 @@ class StripeCopies {
 
   bool IsReady(uint32_t index) const;
   void Assign(const Address& worker, uint32_t index, double now);
-  void FillHomes(double now);
+  void FillCacheOwners(double now);
   bool CameWithAHolder(const Address& worker, uint32_t index) const;
   double MostLoadOfCopy() const;
   void Fill(double now, bool parts_cohorts);

@@ -42,7 +42,7 @@ Detached TableWatch::LookAtDue() {
     due_.pop_front();
     Watched& table = watched_.at(url);
     const double began = runtime_.Now();
-    if (began - table.named_at >= 2 * kReliefSeconds) {
+    if (began - table.named_at >= 2 * kTakeOverStuckSeconds) {
       watched_.erase(url);
       dead_.erase(url);
       continue;
@@ -68,7 +68,7 @@ Detached TableWatch::LookAtDue() {
     const bool fails = refuses && !is_only_busy;
     if (!fails) dead_.erase(url);
     if (has_lasted(fails, table.failing_since)) dead_.insert(url);
-    table.refusing_until = has_lasted(refuses, table.refusing_since) ? now + kReliefSeconds : 0;
+    table.refusing_until = has_lasted(refuses, table.refusing_since) ? now + kTakeOverStuckSeconds : 0;
     // A second look follows at once, so that the table is named for as long as a standby needs.
     is_only_busy && !was_refusing && table.refusing_until > 0 ? due_.push_front(url) : LookLater(url);
   }

@@ -11,12 +11,12 @@ constexpr int kEveningRounds = 24;
 
 }  // namespace
 
-double WorkLeft::EndAmong(std::vector<Offer> offers) {
-  std::ranges::sort(offers);
+double WorkLeft::EndAmong(std::vector<Capacity> capacities) {
+  std::ranges::sort(capacities);
   double end = INFINITY;
   double work = 1;
   double pace = 0;
-  for (const auto& [start, seconds] : offers) {
+  for (const auto& [start, seconds] : capacities) {
     if (start < end) end = (work += start / seconds) / (pace += 1 / seconds);
   }
   return end;
@@ -44,11 +44,11 @@ void WorkLeft::EvenOut(uint32_t stripe) {
   }
 }
 
-std::vector<WorkLeft::Offer> WorkLeft::OffersFor(uint32_t stripe) const {
-  std::vector<Offer> offers;
+std::vector<WorkLeft::Capacity> WorkLeft::CapacitiesFor(uint32_t stripe) const {
+  std::vector<Capacity> capacities;
   for (const Share& share : shares_[stripe])
-    offers.emplace_back(*share.end - share.seconds, share.seconds_for_all);
-  return offers;
+    capacities.emplace_back(*share.end - share.seconds, share.seconds_for_all);
+  return capacities;
 }
 
 double WorkLeft::SecondsOf(uint32_t stripe) const {
@@ -58,16 +58,16 @@ double WorkLeft::SecondsOf(uint32_t stripe) const {
 }
 
 double WorkLeft::EndOf(uint32_t stripe) const {
-  return shares_[stripe].empty() ? 0 : EndAmong(OffersFor(stripe));
+  return shares_[stripe].empty() ? 0 : EndAmong(CapacitiesFor(stripe));
 }
 
 double WorkLeft::GainOfCopy(uint32_t stripe, double start) const {
-  std::vector<Offer> offers = OffersFor(stripe);
-  if (offers.empty()) return 0;
+  std::vector<Capacity> capacities = CapacitiesFor(stripe);
+  if (capacities.empty()) return 0;
   // Once the further holder has all the work, the others end as they would without it.
-  const double least = std::ranges::min(offers).first;
-  offers.emplace_back(start, SecondsOf(stripe));
-  return EndOf(stripe) - std::max(least, EndAmong(std::move(offers)));
+  const double least = std::ranges::min(capacities).first;
+  capacities.emplace_back(start, SecondsOf(stripe));
+  return EndOf(stripe) - std::max(least, EndAmong(std::move(capacities)));
 }
 
 }  // namespace nearjoin

@@ -36,10 +36,10 @@ class WorkLeft {
     double seconds = 0;
   };
   // When a holder would be done without the stripe, and its seconds for all of it.
-  using Offer = std::pair<double, double>;
+  using Capacity = std::pair<double, double>;
 
-  static double EndAmong(std::vector<Offer> offers);
-  std::vector<Offer> OffersFor(uint32_t stripe) const;
+  static double EndAmong(std::vector<Capacity> capacities);
+  std::vector<Capacity> CapacitiesFor(uint32_t stripe) const;
 
   std::unordered_map<Address, double> ends_;
   std::vector<std::vector<Share>> shares_;

@@ -24,21 +24,21 @@ std::optional<Need> TakeOutPairs(const Plan& plan, std::vector<Need>& needs) {
 
 }  // namespace
 
-Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id) {
+Detached Assignment::Run(JobContext& context, BroadcastRelay& relay, ProductStore& product_store, TaskId id) {
   const Task task = id.ToProto();
   const Step& step = StepAt(context.plan(), id.step);
   co_await scope_.Expect(
-      [&](const auto& go_on) { relay.When(context.work->needs().FindingToRun(id.step), scope_, go_on); });
+      [&](const auto& go_on) { relay.When(context.work->needs().BroadcastToRun(id.step), scope_, go_on); });
   if (ScansBase(context.plan(), step)) co_await TakeQueries(context, id);
   std::vector<Batch> inputs;
-  std::vector<Need> needs = context.work->needs().Of(task, relay.FindingsFor(step.kind()));
+  std::vector<Need> needs = context.work->needs().Of(task, relay.BroadcastsFor(step.kind()));
   const std::optional<Need> pairs = IsBlock(step) ? TakeOutPairs(context.plan(), needs) : std::nullopt;
   while (!needs.empty()) {
     const auto gathered = co_await Collect(context, id, std::exchange(needs, {}));
     inputs.insert(inputs.end(), gathered.begin(), gathered.end());
     if (KindAt(context.plan(), id.step).further_needs == nullptr) break;
-    const auto further = [work = context.work, task, findings = relay.findings(), inputs] {
-      return work->needs().After(task, findings, inputs);
+    const auto further = [work = context.work, task, broadcasts = relay.broadcasts(), inputs] {
+      return work->needs().After(task, broadcasts, inputs);
     };
     needs = co_await scope_.Persist(further, context.OnError(id));
   }
@@ -51,12 +51,12 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
     Yield read = co_await Perform(context, relay, reading, {});
     inputs.insert(inputs.begin(), std::move(read.rows));
     yield = co_await Own(context, relay, id, std::move(inputs), pairs);
-    StandIn(context, shelf, reading, std::move(read));
+    StandIn(context, product_store, reading, std::move(read));
   } else if (!inputs.empty()) {
     yield = co_await Own(context, relay, id, std::move(inputs), pairs);
   }
 
-  if (yield.make_product) shelf.Put(id, std::move(yield.make_product));
+  if (yield.make_product) product_store.Put(id, std::move(yield.make_product));
   FinishedTask& finished = finished_.emplace_back();
   *finished.mutable_receipt() = std::move(yield.receipt);
   *finished.mutable_receipt()->mutable_task() = task;
@@ -70,14 +70,14 @@ Future<std::vector<Batch>> Assignment::Collect(JobContext& context, TaskId id, s
       [&](const auto& done) { gather_.emplace(context, std::move(needs), done, id); });
 }
 
-Future<Yield> Assignment::Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
+Future<Yield> Assignment::Perform(JobContext& context, const BroadcastRelay& relay, TaskId id,
                                   std::vector<Batch> inputs) {
   const Step& step = StepAt(context.plan(), id.step);
-  const auto run = [work = context.work, task = id.ToProto(), findings = relay.FindingsFor(step.kind()),
+  const auto run = [work = context.work, task = id.ToProto(), broadcasts = relay.BroadcastsFor(step.kind()),
                     inputs = std::move(inputs), attempt = context.runtime.Random(), store = context.store,
                     is_at_risk = context.loses_blocks, &pool = context.runtime.store_pool()] {
     if (work->plan().has_opening()) return RunOpeningTask(work->plan(), task, inputs, *store, pool);
-    return work->Run(task, findings, inputs, attempt, is_at_risk);
+    return work->Run(task, broadcasts, inputs, attempt, is_at_risk);
   };
   return scope_.Expect<Yield>([&](const auto& done) {
     if (step.reads_input())
@@ -104,8 +104,8 @@ bool Assignment::OnCrowded(JobContext& context, TaskId id, const Error& error) {
 }
 
 // Each set of queries has an owner of its own, which writes nothing if they turn out to be crowded.
-Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs,
-                              std::optional<Need> pairs) {
+Future<Yield> Assignment::Own(JobContext& context, BroadcastRelay& relay, TaskId id,
+                              std::vector<Batch> inputs, std::optional<Need> pairs) {
   using Outcome = std::pair<Yield, double>;
   Batch queries = inputs.front();
   std::vector<Yield> yields;
@@ -113,9 +113,9 @@ Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId 
     std::optional<Need> own_pairs = pairs;
     if (!sets.is_whole()) inputs.front() = sets.NextOf(queries);
     if (pairs) sets.Narrow(*inputs.front(), own_pairs->selection);
-    Turnstile::Turn turn;
+    Turnstile::Permit permit;
     if (sets.is_lone())
-      turn = co_await scope_.Expect<Turnstile::Turn>(
+      permit = co_await scope_.Expect<Turnstile::Permit>(
           [&](const auto& begin) { context.lone_queries.Enter(scope_, begin); });
     auto outcome = co_await scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
       if (sets.may_shrink()) try_fewer_ = [done] { done(std::nullopt); };
@@ -136,8 +136,8 @@ Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId 
     if (was_whole && !sets.is_whole())
       queries = co_await scope_.Persist([queries] { return InKeyOrder(queries); }, context.OnError(id));
   }
-  const auto join = [work = context.work, task = id.ToProto(), yields, findings = relay.findings()] {
-    return JoinSets(*work, task, yields, findings);
+  const auto join = [work = context.work, task = id.ToProto(), yields, broadcasts = relay.broadcasts()] {
+    return JoinSets(*work, task, yields, broadcasts);
   };
   const Step::Keeping keeping = StepAt(context.plan(), id.step).keeping();
   if (keeping == Step::NOTHING) co_return join();
@@ -147,7 +147,7 @@ Future<Yield> Assignment::Own(JobContext& context, FindingsRelay& relay, TaskId 
   });
 }
 
-Future<std::pair<Yield, double>> Assignment::OwnSet(JobContext& context, FindingsRelay& relay, TaskId id,
+Future<std::pair<Yield, double>> Assignment::OwnSet(JobContext& context, BroadcastRelay& relay, TaskId id,
                                                     std::vector<Batch> inputs, std::optional<Need> pairs) {
   double fullness = 0;
   if (pairs) {
@@ -162,7 +162,7 @@ Future<std::pair<Yield, double>> Assignment::OwnSet(JobContext& context, Finding
 }
 
 Future<> Assignment::TakeQueries(JobContext& context, TaskId id) {
-  const auto turn = co_await scope_.Expect<Turnstile::Turn>(
+  const auto permit = co_await scope_.Expect<Turnstile::Permit>(
       [&](const auto& begin) { context.taking_queries.Enter(scope_, begin); });
   const uint32_t blocks = context.plan().steps().rbegin()->tasks();
   for (uint32_t block = context.work->running_answers().blocks(); block < blocks; ++block) {
@@ -175,11 +175,12 @@ Future<> Assignment::TakeQueries(JobContext& context, TaskId id) {
 }
 
 // A product for which there is no room is made again by a worker that has some.
-void Assignment::StandIn(const JobContext& context, Shelf& shelf, TaskId reading, Yield read) {
+void Assignment::StandIn(const JobContext& context, ProductStore& product_store, TaskId reading, Yield read) {
   const Step& step = StepAt(context.plan(), reading.step);
   if (step.urgency() != Step::UNLESS_REPORTED) return;
-  if (context.layout().id_partitions() > 0 && shelf.TasksOf(reading.step).size() < step.products_per_worker())
-    shelf.Put(reading, std::move(read.make_product));
+  if (context.layout().id_partitions() > 0 &&
+      product_store.TasksOf(reading.step).size() < step.products_per_worker())
+    product_store.Put(reading, std::move(read.make_product));
   Receipt& receipt = *finished_.emplace_back().mutable_receipt() = std::move(read.receipt);
   *receipt.mutable_task() = reading.ToProto();
 }

@@ -1,18 +1,19 @@
-// One task that is leased to this worker: it waits for its findings, gathers its needs, and runs.
+// One task that is leased to this worker: it waits for its broadcasts, gathers its needs, and runs.
 #pragma once
 
 #include <optional>
 
 #include "cluster/worker/gather.h"
 #include "cluster/worker/owner.h"
-#include "cluster/worker/shelf.h"
+#include "cluster/worker/product_store.h"
 
 namespace nearjoin {
 
 class Assignment {
  public:
-  Assignment(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId task) : scope_(context.runtime) {
-    Run(context, relay, shelf, task);
+  Assignment(JobContext& context, BroadcastRelay& relay, ProductStore& product_store, TaskId task)
+      : scope_(context.runtime) {
+    Run(context, relay, product_store, task);
   }
 
   // Null unless the task is a block that has its queries.
@@ -23,19 +24,19 @@ class Assignment {
   bool OnCrowded(JobContext& context, TaskId id, const Error& error);
 
  private:
-  Detached Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
+  Detached Run(JobContext& context, BroadcastRelay& relay, ProductStore& product_store, TaskId id);
   Future<std::vector<Batch>> Collect(JobContext& context, TaskId id, std::vector<Need> needs);
-  Future<Yield> Perform(JobContext& context, const FindingsRelay& relay, TaskId id,
+  Future<Yield> Perform(JobContext& context, const BroadcastRelay& relay, TaskId id,
                         std::vector<Batch> inputs);
   // `inputs` lacks the excluded `pairs`, which each set of queries gathers for itself.
-  Future<Yield> Own(JobContext& context, FindingsRelay& relay, TaskId id, std::vector<Batch> inputs,
+  Future<Yield> Own(JobContext& context, BroadcastRelay& relay, TaskId id, std::vector<Batch> inputs,
                     std::optional<Need> pairs);
   // Returns the set's yield, and how full it was.
-  Future<std::pair<Yield, double>> OwnSet(JobContext& context, FindingsRelay& relay, TaskId id,
+  Future<std::pair<Yield, double>> OwnSet(JobContext& context, BroadcastRelay& relay, TaskId id,
                                           std::vector<Batch> inputs, std::optional<Need> pairs);
   // Before the worker meets its first chunk of a streamed base.
   Future<> TakeQueries(JobContext& context, TaskId id);
-  void StandIn(const JobContext& context, Shelf& shelf, TaskId reading, Yield read);
+  void StandIn(const JobContext& context, ProductStore& product_store, TaskId reading, Yield read);
 
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;

@@ -70,10 +70,10 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare, bool is_s
   };
   giving_.Enter(
       scope_,
-      [this, caller, seal = std::move(seal), asked_at = runtime_.Now()](const Turnstile::Turn& turn) {
+      [this, caller, seal = std::move(seal), asked_at = runtime_.Now()](const Turnstile::Permit& permit) {
         if (runtime_.Now() - asked_at > kLongQueueSeconds)
           swamped_until_ = runtime_.Now() + kLongQueueSeconds;
-        const auto send = [this, caller, turn](std::variant<Reply, PeerMessage> prepared) {
+        const auto send = [this, caller, permit](std::variant<Reply, PeerMessage> prepared) {
           callers_.erase(*caller);
           if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
           peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));

@@ -86,7 +86,7 @@ class Calls {
   Runtime& runtime_;
   Peers& peers_;
   Scope::OnError on_error_;
-  uint64_t identity_ = Hash(peers_.run_id());
+  uint64_t identity_ = Hash(peers_.plan_id());
   std::map<uint64_t, Asked> asked_;
   std::map<std::pair<Address, uint64_t>, std::pair<Caller::weak_type, double>> callers_;  // And since when.
   double swamped_until_ = 0;

@@ -16,7 +16,7 @@ constexpr size_t kSmallTilesPerPlace = 16;
 // On a stripe that has its codes, fewer queries fetch their values at less cost than an offer and a claim
 // have.
 constexpr size_t kFewestRiders = 64;
-// More queries that meet every row repay a stop, and would make large parcels for all holders at once.
+// More queries that meet every row repay a stop, and would make large tile batches for all holders at once.
 constexpr size_t kMostRidersToAllRows = 256;
 constexpr double kOfferAgainSeconds = 1;
 constexpr double kMinLateSeconds = 0.5;
@@ -43,7 +43,7 @@ bool Delivery::Rides(const Visit& visit, size_t queries) const {
   const bool keeps_codes = layout.coded_rows() >= layout.stripes_per_worker() * layout.piece_rows();
   const bool is_small = queries < kFewestRiders && ShareOfFullTile(layout, queries) <= kSmallShare;
   if (!layout.has_elevator() || (is_small && keeps_codes)) return false;
-  return visit.party->probes.size() > 0 || queries <= kMostRidersToAllRows ||
+  return visit.subset->probes.size() > 0 || queries <= kMostRidersToAllRows ||
          StepAt(context_.plan(), task_.step).kind() == Step::ANSWER_SAMPLE;
 }
 
@@ -52,14 +52,14 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits) {
   std::vector<Entry*> tiles;
   // Those that would take all the tiles unasked.
   std::vector<Address> willing;
-  for (Address first; !visits.empty() && tiles.size() < kMostTilesInParcel; visits.pop_back()) {
+  for (Address first; !visits.empty() && tiles.size() < kMostTilesInTileBatch; visits.pop_back()) {
     std::vector<Address> holders = PreferredHolders(context_, visits.back().stripe);
     if (!tiles.empty() &&
         (holders.empty() || holders.front() != first || first == context_.runtime.address()))
       break;
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
-    const size_t queries = visits.back().party->SizeAmong(span_->size());
+    const size_t queries = visits.back().subset->SizeAmong(span_->size());
     const bool rides = Rides(visits.back(), queries);
     const bool is_small = !rides && ShareOfFullTile(context_.layout(), queries) <= kSmallShare;
     std::erase_if(willing, [&](const Address& holder) {
@@ -152,7 +152,7 @@ void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except)
 void Delivery::Adopt(uint64_t number, Parking::Tile tile) {
   const double now = context_.runtime.Now();
   if (open_.empty()) holders_version_ = context_.routes().holders_version();
-  const size_t queries = tile.visit.party->SizeAmong(span_->size());
+  const size_t queries = tile.visit.subset->SizeAmong(span_->size());
   OpenVisit& open =
       open_[number] = {.visit = std::move(tile.visit), .queries = queries, .rides = true, .opened_at = now};
   ++riders_;
@@ -195,7 +195,7 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder) {
   const bool sketches =
       !is_own && std::ranges::all_of(tiles, [&](Entry* tile) { return WouldSketch(tile->second.visit); });
   PeerMessage message;
-  std::vector<std::shared_ptr<const Party>> parties;
+  std::vector<std::shared_ptr<const QuerySubset>> subsets;
   for (Entry* tile : tiles) {
     OpenVisit& open = tile->second;
     tiles_redone_ += open.sends > 0 ? 1 : 0;
@@ -205,24 +205,24 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder) {
     open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
     open.packing = !is_own;
     open.was_sketched = sketches;
-    AddKey(*message.mutable_parcel()->mutable_tiles(), task_, open.visit.stripe, tile->first)
+    AddKey(*message.mutable_tile_batch()->mutable_tiles(), task_, open.visit.stripe, tile->first)
         .set_queries(open.is_unasked ? open.queries : 0);
-    parties.push_back(open.visit.party);
+    subsets.push_back(open.visit.subset);
   }
   if (is_own) return context_.peers.Send(holder, std::move(message));
 
   if (std::exchange(packed_queries_, span_->queries().batch).lock() != span_->queries().batch || !packer_)
     packer_ = std::make_shared<Packer>(context_.work->identity(), MetricOf(context_.plan().spec()));
   scope_.Persist(
-      0, [=, span = span_, packer = packer_] { return packer->Pack(*span, parties, sketches); },
+      0, [=, span = span_, packer = packer_] { return packer->Pack(*span, subsets, sketches); },
       [this, holder, named = std::move(message)](PackedTiles packed) {
         bool is_wanted = false;
-        for (const TileKey& key : named.parcel().tiles().keys()) {
+        for (const TileKey& key : named.tile_batch().tiles().keys()) {
           if (const auto open = open_.find(key.visit()); open != open_.end())
             is_wanted |= std::exchange(open->second.packing, false);
         }
         PeerMessage full = named;
-        *full.mutable_parcel()->mutable_packed() = std::move(packed);
+        *full.mutable_tile_batch()->mutable_packed() = std::move(packed);
         if (is_wanted) context_.peers.Send(holder, std::move(full));
       },
       context_.OnError(task_));
@@ -260,12 +260,12 @@ void Delivery::Close(const Address& holder, const TileResult& result, const Cand
   odds_.Note({open.queries, context_.plan().base().dims(), finders, context_.Cost(result.seconds()),
               open.was_sketched});
   if (result.doubted().empty()) return;
-  const Party& party = *open.visit.party;
-  const std::vector<uint32_t> members = party.Members(open.queries + party.queries.size());
-  Party doubted;
+  const QuerySubset& subset = *open.visit.subset;
+  const std::vector<uint32_t> members = subset.Members(open.queries + subset.queries.size());
+  QuerySubset doubted;
   for (const uint32_t place : result.doubted()) doubted.queries.push_back(members.at(place));
   doubted_.push_back({.stripe = open.visit.stripe,
-                      .party = std::make_shared<const Party>(std::move(doubted)),
+                      .subset = std::make_shared<const QuerySubset>(std::move(doubted)),
                       .name = open.visit.name});
 }
 

@@ -22,7 +22,7 @@
 namespace nearjoin {
 
 // It bounds the results that wait at a holder, and how stale a tile's floors are.
-inline constexpr size_t kMostTilesInParcel = 16;
+inline constexpr size_t kMostTilesInTileBatch = 16;
 
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
@@ -52,7 +52,7 @@ class Delivery {
 
   void OnClaim(const Address& holder, const TileKeys& tiles);
   void OnDecline(const Address& holder, const TileKeys& tiles);
-  // The visit must be open. FollowUp must come after the last tile of a parcel.
+  // The visit must be open. FollowUp must come after the last tile of a tile batch.
   void Close(const Address& holder, const TileResult& result, const Candidates& found);
   void FollowUp();
   void Tick();

@@ -103,8 +103,8 @@ void Elevator::GoTo(const Choice& choice) {
   const double share = choice.stripe->is_coded() ? kShareOfLoad : kShareOfCoding;
   scope_.Try(
       Scope::Lane::kCompute, context_.Cost(share * context_.layout().stripe_seconds()),
-      WithValue([work = context_.work, findings = relay_.findings(), stripe = choice.stripe] {
-        work->OpenStripe(*stripe, findings);
+      WithValue([work = context_.work, broadcasts = relay_.broadcasts(), stripe = choice.stripe] {
+        work->OpenStripe(*stripe, broadcasts);
       }),
       [this, began = context_.runtime.Now()](const auto& /*result*/) {
         stop_->is_open = true;

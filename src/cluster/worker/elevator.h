@@ -21,7 +21,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/worker/findings_relay.h"
+#include "cluster/worker/broadcast_relay.h"
 #include "cluster/worker/ticket.h"
 
 namespace nearjoin {
@@ -40,7 +40,7 @@ class Elevator {
     Scope::OnError on_error;
   };
 
-  Elevator(JobContext& context, const FindingsRelay& relay, Hooks hooks)
+  Elevator(JobContext& context, const BroadcastRelay& relay, Hooks hooks)
       : context_(context), relay_(relay), hooks_(std::move(hooks)) {}
 
   const Lines& lines() const { return lines_; }
@@ -74,7 +74,7 @@ class Elevator {
   void LookAhead(const std::shared_ptr<const StripeLog>& next);
 
   JobContext& context_;
-  const FindingsRelay& relay_;
+  const BroadcastRelay& relay_;
   Hooks hooks_;
   Lines lines_;
   std::optional<Stop> stop_;

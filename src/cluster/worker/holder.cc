@@ -26,9 +26,9 @@ constexpr double kTrustedWaits = 3;       // A queue's forecast counts up to so 
 constexpr double kTidySeconds = 1;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
-// Long tiles hardly gain from sharing a parcel. Those that another holder could take sooner even lose.
-constexpr double kLongestParcelSeconds = 8;
-constexpr double kLongestSharedParcelSeconds = 0.5;
+// Long tiles hardly gain from sharing a tile batch. Those that another holder could take sooner even lose.
+constexpr double kLongestTileBatchSeconds = 8;
+constexpr double kLongestSharedTileBatchSeconds = 0.5;
 
 // Rounded down, so that the shares add up exactly, and to no more.
 double ShareOfRoom(double room, size_t tiles) { return std::floor(room / tiles * 0x1p20) * 0x1p-20; }
@@ -93,7 +93,7 @@ void Holder::Receive(const Address& from, PeerMessage& message) {
   if (message.has_offer()) OnOffer(from, message.offer());
   if (message.has_withdraw()) OnWithdraw(from, message.withdraw());
   if (message.has_floors()) inbox_.OnFloors(std::move(*message.mutable_floors()));
-  if (message.has_parcel()) OnParcel(from, std::move(*message.mutable_parcel()));
+  if (message.has_tile_batch()) OnTileBatch(from, std::move(*message.mutable_tile_batch()));
 }
 
 void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
@@ -152,11 +152,11 @@ void Holder::OnWithdraw(const Address& owner, const TileKeys& tiles) {
 }
 
 // Small tiles are scored sooner than a claim is answered, so many must be under way to keep the core busy.
-double Holder::ShareOutRoom(std::span<Ticket> parcel) const {
+double Holder::ShareOutRoom(std::span<Ticket> tile_batch) const {
   size_t queries = 0;
-  for (const Ticket& ticket : parcel) queries += ticket.queries;
+  for (const Ticket& ticket : tile_batch) queries += ticket.queries;
   const double room = queries == 0 ? 1 : std::max(kLeastRoom, ShareOfFullTile(context_.layout(), queries));
-  for (Ticket& ticket : parcel) ticket.room = ShareOfRoom(room, parcel.size());
+  for (Ticket& ticket : tile_batch) ticket.room = ShareOfRoom(room, tile_batch.size());
   return room;
 }
 
@@ -216,29 +216,29 @@ void Holder::ClaimMore() {
 }
 
 bool Holder::ClaimOffers(bool shared) {
-  const double most = std::min<double>((shared ? kLongestSharedParcelSeconds : kLongestParcelSeconds) /
+  const double most = std::min<double>((shared ? kLongestSharedTileBatchSeconds : kLongestTileBatchSeconds) /
                                            laps_.Usual(context_.layout().tile_seconds()),
-                                       kMostTilesInParcel);
+                                       kMostTilesInTileBatch);
   bool has_room = RoomLeft() > 0;
   for (auto offer = offers_.begin(); offer != offers_.end() && has_room;) {
-    std::vector<Ticket> parcel;
+    std::vector<Ticket> tile_batch;
     // This worker's own tiles cost no message, and each gets the latest floors.
     const auto may_join = [&](const Ticket& first) {
-      return offer->task == first.task && offer->owner == first.owner && parcel.size() + 1 <= most &&
+      return offer->task == first.task && offer->owner == first.owner && tile_batch.size() + 1 <= most &&
              first.owner != context_.runtime.address();
     };
-    for (; offer != offers_.end() && (parcel.empty() || may_join(parcel.front())); ++offer) {
-      if (offer->is_shared == shared && StripeAt(offer->stripe)) parcel.push_back(*offer);
+    for (; offer != offers_.end() && (tile_batch.empty() || may_join(tile_batch.front())); ++offer) {
+      if (offer->is_shared == shared && StripeAt(offer->stripe)) tile_batch.push_back(*offer);
     }
-    has_room = parcel.empty() || (Claim(std::move(parcel)) && RoomLeft() > 0);
+    has_room = tile_batch.empty() || (Claim(std::move(tile_batch)) && RoomLeft() > 0);
   }
   return has_room;
 }
 
-bool Holder::Claim(std::vector<Ticket> parcel) {
-  if (ShareOutRoom(parcel) > RoomLeft()) return false;
-  TellOwners(context_.peers, &PeerMessage::mutable_claim, parcel);
-  for (const Ticket& ticket : parcel) {
+bool Holder::Claim(std::vector<Ticket> tile_batch) {
+  if (ShareOutRoom(tile_batch) > RoomLeft()) return false;
+  TellOwners(context_.peers, &PeerMessage::mutable_claim, tile_batch);
+  for (const Ticket& ticket : tile_batch) {
     Forget(ticket);
     claimed_at_[ticket] = context_.runtime.Now();
   }
@@ -251,7 +251,7 @@ bool Holder::Serve(const Elevator::Line& line) {
   if (first.standing == TileKey::SPARE) return Claim({*line.tickets.rbegin()});
   if (!first.is_parked) return Claim({first});
   // The plan has room for the queries of one span, and joining copies them.
-  const auto& probing = loading_.relay.findings().probing;
+  const auto& probing = loading_.relay.broadcasts().probing;
   const double probes = probing ? std::max(1.0, probing->mean_probes()) : INFINITY;
   const double most =
       std::min<double>(context_.layout().span_rows(), MostProbes(context_.plan()) / probes) / 2;
@@ -319,14 +319,14 @@ void Holder::ScoreParked(std::vector<Ticket> tickets) {
       });
 }
 
-void Holder::OnParcel(const Address& owner, Parcel parcel) {
+void Holder::OnTileBatch(const Address& owner, TileBatch tile_batch) {
   std::vector<Ticket> tickets;
   bool is_unasked = false;
   bool needs_stop = elevator_.is_opening();
-  // A parcel that comes after its claim has lapsed took at least that long.
+  // A tile batch that comes after its claim has lapsed took at least that long.
   double waited = kClaimSeconds + claim_latency_.Usual(0);
-  for (const TileKey& key : parcel.tiles().keys()) {
-    Ticket& ticket = tickets.emplace_back(owner, parcel.tiles().task(), key);
+  for (const TileKey& key : tile_batch.tiles().keys()) {
+    Ticket& ticket = tickets.emplace_back(owner, tile_batch.tiles().task(), key);
     is_unasked = key.queries() > 0;
     needs_stop |= StripeAt(ticket.stripe) && !StripeAt(ticket.stripe)->is_coded();
     if (const auto claim = claimed_at_.find(ticket); claim != claimed_at_.end()) {
@@ -340,7 +340,7 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
   ShareOutRoom(tickets);
 
   const auto unpacker =
-      std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
+      std::make_shared<Unpacker>(std::move(*tile_batch.mutable_packed()), context_.work->identity());
   std::vector<TileSearch> searches;
   std::vector<Ticket> declined;
   for (int next = 0; const Ticket& ticket : tickets) {
@@ -365,11 +365,11 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const TileSearch& search) {
   std::vector<Life> wanted;
   wanted.reserve(search.tickets.size());
   for (const Ticket& ticket : search.tickets) wanted.push_back(running_.at(ticket));
-  const auto score = [work = context_.work, findings = loading_.relay.findings(),
+  const auto score = [work = context_.work, broadcasts = loading_.relay.broadcasts(),
                       partition = loading_.relay.partition(), search, wanted,
                       self = context_.runtime.address(), life = scope_.life()] {
     const bool is_wanted = std::ranges::any_of(wanted, [](const Life& one) { return one->load(); });
-    return is_wanted ? search.Run(*work, findings, *partition, self, *life) : std::nullopt;
+    return is_wanted ? search.Run(*work, broadcasts, *partition, self, *life) : std::nullopt;
   };
   const double cost =
       context_.Cost(step.task_seconds() / context_.layout().stripes() * search.tickets.size());
@@ -396,7 +396,7 @@ void Holder::CountSeconds(const TileSearch& search, Outcome& outcome, double sec
 }
 
 Detached Holder::ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<const Unpacker> unpacker) {
-  std::map<std::pair<TaskId, Address>, std::pair<ParcelResult, std::vector<Candidates>>> answers;
+  std::map<std::pair<TaskId, Address>, std::pair<TileBatchResult, std::vector<Candidates>>> answers;
   std::vector<Ticket> declined;
   for (TileSearch& search : searches) {
     std::optional<Outcome> outcome = declined.empty() ? co_await Score(search) : std::nullopt;

@@ -31,7 +31,7 @@ class Holder : public Duty {
 
   // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused, if they
   // fit.
-  Holder(JobContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
+  Holder(JobContext& context, BroadcastRelay& relay, StripesByNumber kept, OwnerOf owner_of)
       : context_(context),
         kept_(std::move(kept)),
         owner_of_(std::move(owner_of)),
@@ -44,7 +44,7 @@ class Holder : public Duty {
   void Receive(const Address& from, PeerMessage& message) override;
   void OnOffer(const Address& owner, const TileKeys& tiles);
   void OnWithdraw(const Address& owner, const TileKeys& tiles);
-  void OnParcel(const Address& owner, Parcel parcel);
+  void OnTileBatch(const Address& owner, TileBatch tile_batch);
   void OnQuestion(const Caller& caller, const Question& question) override;
   void Tick() override;
 
@@ -65,8 +65,9 @@ class Holder : public Duty {
   std::shared_ptr<const StripeLog> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
-  // How much of the worker's queue a parcel takes: 1 if it is as large as a full tile, and otherwise less.
-  double ShareOutRoom(std::span<Ticket> parcel) const;
+  // How much of the worker's queue a tile batch takes: 1 if it is as large as a full tile, and otherwise
+  // less.
+  double ShareOutRoom(std::span<Ticket> tile_batch) const;
   double RoomLeft() const;
   bool TakesTiles() const;
   // For each stripe that is ready: how long the tiles that wait would take, at the latest pace.
@@ -80,7 +81,7 @@ class Holder : public Duty {
   // These three take as much as there is room for. They return whether some room may be left.
   bool ClaimOffers(bool shared);
   bool Serve(const Elevator::Line& line);
-  bool Claim(std::vector<Ticket> parcel);
+  bool Claim(std::vector<Ticket> tile_batch);
   void Rest(const Error& error);
   void Decline(std::span<const Ticket> tickets) {
     TellOwners(context_.peers, &PeerMessage::mutable_decline, tickets);
@@ -89,7 +90,7 @@ class Holder : public Duty {
   std::function<TileInput()> OwnInputOf(const Ticket& ticket) const;
   void Run(const Ticket& ticket);
   void ScoreParked(std::vector<Ticket> tickets);
-  // One after another, so that a parcel needs the memory of one search.
+  // One after another, so that a tile batch needs the memory of one search.
   Detached ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<const Unpacker> unpacker = nullptr);
   Future<std::optional<Outcome>> Score(const TileSearch& search);
   void CountSeconds(const TileSearch& search, Outcome& outcome, double seconds);

@@ -15,13 +15,13 @@ constexpr uint64_t kSegmentBytes = 16 * kMiB;
 constexpr uint64_t kMemoryPerSegment = 12;
 constexpr uint64_t kSegmentsBehind = 3;
 constexpr uint64_t kBytesPerTile = 512;
-constexpr double kAbandonedSeconds = 60;  // For a parcel's next piece.
+constexpr double kAbandonedSeconds = 60;  // For a tile batch's next piece.
 
 }  // namespace
 
-std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t parcel) const {
-  const auto found = parcels_.find(parcel);
-  return found == parcels_.end() ? nullptr : found->second.lock();
+std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t tile_batch) const {
+  const auto found = tile_batches_.find(tile_batch);
+  return found == tile_batches_.end() ? nullptr : found->second.lock();
 }
 
 uint64_t Inbox::MemoryBytes() const {
@@ -35,12 +35,12 @@ uint64_t Inbox::SegmentBytes() const {
 bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
   const Layout& layout = context_.layout();
   uint64_t coming = query_bytes;
-  for (const auto& weak : parcels_ | std::views::values) {
-    const std::shared_ptr<Held> parcel = weak.lock();
-    if (!parcel) continue;
-    query_bytes += parcel->query_bytes;
-    other_bytes += parcel->other_bytes;
-    coming += parcel->is_whole() ? 0 : parcel->query_bytes;
+  for (const auto& weak : tile_batches_ | std::views::values) {
+    const std::shared_ptr<Held> tile_batch = weak.lock();
+    if (!tile_batch) continue;
+    query_bytes += tile_batch->query_bytes;
+    other_bytes += tile_batch->other_bytes;
+    coming += tile_batch->is_whole() ? 0 : tile_batch->query_bytes;
   }
   const uint64_t room = SizeOf("inbox", 4096, layout.inbox_bytes());
   if (!layout.inbox_on_scratch()) return query_bytes + other_bytes <= room;
@@ -55,69 +55,71 @@ bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
          other_bytes <= MemoryBytes() - kSegmentsBehind * SegmentBytes();
 }
 
-std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const ParcelPiece& first,
-                                          bool takes_parcels) {
+std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const TileBatchPiece& first,
+                                          bool takes_tile_batches) {
   const auto& [keys, packed] = std::tie(first.contents().tiles(), first.contents().packed());
   const uint64_t queries = packed.floors().merits_size();
-  auto parcel = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors())});
+  auto tile_batch = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors())});
   uint64_t visits = 0;
   for (const TileKey& key : keys.keys()) {
-    parcel->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
+    tile_batch->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
     visits += key.queries();
   }
-  parcel->other_bytes =
-      parcel->floors->SpaceUsedLong() + kBytesPerTile * keys.keys_size() + 2 * sizeof(uint32_t) * visits;
-  for (const PackedParty& party : packed.parties())
-    parcel->other_bytes += sizeof(uint32_t) * party.probe_lists_size();
-  parcel->query_bytes = first.bytes() / queries * (context_.layout().inbox_on_scratch() ? visits : queries);
-  if (!takes_parcels || has_failed_ || !HasRoomFor(parcel->query_bytes, parcel->other_bytes)) {
-    TellOwners(context_.peers, &PeerMessage::mutable_decline, parcel->tickets);
+  tile_batch->other_bytes =
+      tile_batch->floors->SpaceUsedLong() + kBytesPerTile * keys.keys_size() + 2 * sizeof(uint32_t) * visits;
+  for (const PackedQuerySubset& subset : packed.subsets())
+    tile_batch->other_bytes += sizeof(uint32_t) * subset.probe_lists_size();
+  tile_batch->query_bytes =
+      first.bytes() / queries * (context_.layout().inbox_on_scratch() ? visits : queries);
+  if (!takes_tile_batches || has_failed_ || !HasRoomFor(tile_batch->query_bytes, tile_batch->other_bytes)) {
+    TellOwners(context_.peers, &PeerMessage::mutable_decline, tile_batch->tickets);
     return nullptr;
   }
-  for (int place = 0; const Ticket& ticket : parcel->tickets) {
-    Party party = UnpackParty(packed.parties(place++));
-    tiles_[ticket] = {parcel,
-                      std::make_shared<const Party>(party.Members(queries), false, std::move(party.probes))};
+  for (int place = 0; const Ticket& ticket : tile_batch->tickets) {
+    QuerySubset subset = UnpackSubset(packed.subsets(place++));
+    tiles_[ticket] = {tile_batch, std::make_shared<const QuerySubset>(subset.Members(queries), false,
+                                                                      std::move(subset.probes))};
   }
-  parcels_[first.parcel()] = parcel;
-  return parcel;
+  tile_batches_[first.tile_batch()] = tile_batch;
+  return tile_batch;
 }
 
-void Inbox::OnPiece(const Caller& caller, const ParcelPiece& piece, bool takes_parcels) {
-  std::shared_ptr<Held> parcel = Find(piece.parcel());
-  if (!parcel && piece.has_contents()) parcel = Admit(caller->first, piece, takes_parcels);
-  if (parcel) parcel->heard_at = context_.runtime.Now();
+void Inbox::OnPiece(const Caller& caller, const TileBatchPiece& piece, bool takes_tile_batches) {
+  std::shared_ptr<Held> tile_batch = Find(piece.tile_batch());
+  if (!tile_batch && piece.has_contents()) tile_batch = Admit(caller->first, piece, takes_tile_batches);
+  if (tile_batch) tile_batch->heard_at = context_.runtime.Now();
   const uint64_t behind = busy_bytes_ > 0 ? busy_bytes_ + Unwritten().second : 0;
-  if (!parcel || piece.first() > parcel->arrived ||
+  if (!tile_batch || piece.first() > tile_batch->arrived ||
       (context_.layout().inbox_on_scratch() && (has_failed_ || behind > kSegmentsBehind * SegmentBytes())))
     return context_.calls.Confirm(caller, false);
 
   const auto sealed = std::make_shared<std::string>(piece.queries());
   busy_bytes_ += sealed->size();
-  const auto finish = [this, caller, number = piece.parcel(), first = piece.first(),
+  const auto finish = [this, caller, number = piece.tile_batch(), first = piece.first(),
                        bytes = sealed->size()](const Batch& rows) {
     busy_bytes_ -= bytes;
     context_.peers.NoteRows(caller->first, rows != nullptr);
     context_.calls.Confirm(caller, rows != nullptr);
-    if (const auto parcel = Find(number); rows && parcel && parcel->arrived == first) Append(*parcel, rows);
+    if (const auto tile_batch = Find(number); rows && tile_batch && tile_batch->arrived == first)
+      Append(*tile_batch, rows);
   };
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [sealed, identity = context_.work->identity() + Hash(piece.first(), piece.parcel())] {
+      [sealed, identity = context_.work->identity() + Hash(piece.first(), piece.tile_batch())] {
         return UnsealBatch(std::move(*sealed), identity);
       },
       finish, [finish](const Error& /*damage*/) { finish(nullptr); });
 }
 
-void Inbox::Append(Held& parcel, const Batch& rows) {
-  const uint32_t first = std::exchange(parcel.arrived, parcel.arrived + rows->num_rows());
+void Inbox::Append(Held& tile_batch, const Batch& rows) {
+  const uint32_t first = std::exchange(tile_batch.arrived, tile_batch.arrived + rows->num_rows());
   const uint64_t row_bytes = DivideUp(BytesToCopy(rows), rows->num_rows());
-  for (const Ticket& ticket : parcel.tickets) {
+  for (const Ticket& ticket : tile_batch.tickets) {
     const auto tile = tiles_.find(ticket);
     if (tile == tiles_.end()) continue;
-    const std::vector<uint32_t>& members = tile->second.party->queries;
+    const std::vector<uint32_t>& members = tile->second.subset->queries;
     std::vector<uint32_t> picks(std::ranges::lower_bound(members, first),
-                                std::ranges::lower_bound(members, parcel.arrived));
+                                std::ranges::lower_bound(members, tile_batch.arrived));
     for (uint32_t& pick : picks) pick -= first;
     if (picks.empty()) continue;
     const auto stretch = std::make_shared<Stretch>(ticket.stripe, picks.size() * row_bytes, rows, picks);
@@ -125,7 +127,7 @@ void Inbox::Append(Held& parcel, const Batch& rows) {
     if (context_.layout().inbox_on_scratch()) unwritten_.push_back(stretch);
   }
   Flush();
-  if (parcel.is_whole()) Announce(parcel.tickets);
+  if (tile_batch.is_whole()) Announce(tile_batch.tickets);
 }
 
 void Inbox::Announce(std::vector<Ticket> tickets) {
@@ -176,15 +178,15 @@ void Inbox::Flush() {
       std::bind_front(&Inbox::NoteFailure, this));
 }
 
-void Inbox::OnFloors(ParcelFloors floors) {
-  const std::shared_ptr<Held> parcel = Find(floors.parcel());
-  if (!parcel || !parcel->is_whole()) return;
-  *floors.mutable_floors()->mutable_own_lists() = parcel->floors->own_lists();
-  parcel->floors = std::make_shared<const Floors>(std::move(*floors.mutable_floors()));
-  for (Ticket& ticket : parcel->tickets) {
+void Inbox::OnFloors(TileBatchFloors floors) {
+  const std::shared_ptr<Held> tile_batch = Find(floors.tile_batch());
+  if (!tile_batch || !tile_batch->is_whole()) return;
+  *floors.mutable_floors()->mutable_own_lists() = tile_batch->floors->own_lists();
+  tile_batch->floors = std::make_shared<const Floors>(std::move(*floors.mutable_floors()));
+  for (Ticket& ticket : tile_batch->tickets) {
     if (ticket.standing == TileKey::FLOORLESS) ticket.standing = TileKey::VISITOR;
   }
-  Announce(parcel->tickets);
+  Announce(tile_batch->tickets);
 }
 
 std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
@@ -199,7 +201,7 @@ std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
       stretches.push_back(*stretch);
     }
   }
-  return [stretches = std::move(stretches), party = tile.party, floors = tile.parcel->floors] {
+  return [stretches = std::move(stretches), subset = tile.subset, floors = tile.tile_batch->floors] {
     NoteShortcut("inbox");
     std::vector<Batch> rows;
     for (const Stretch& stretch : stretches) {
@@ -208,7 +210,7 @@ std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
       std::iota(written.begin(), written.end(), stretch.first);
       rows.push_back(stretch.segment ? stretch.segment->Read(written) : Pick(stretch.rows, stretch.picks));
     }
-    return TileInput{{Concatenate(rows)}, party->probes, FloorsAt(party->queries, *floors)};
+    return TileInput{{Concatenate(rows)}, subset->probes, FloorsAt(subset->queries, *floors)};
   };
 }
 
@@ -221,10 +223,11 @@ void Inbox::Tick() {
   std::erase_if(segments_, is_gone);
   std::erase_if(unwritten_, is_gone);
   const double now = context_.runtime.Now();
-  std::erase_if(parcels_, [&](const auto& entry) {
-    const std::shared_ptr<Held> parcel = entry.second.lock();
-    if (parcel && (parcel->is_whole() || now - parcel->heard_at < kAbandonedSeconds)) return false;
-    if (parcel) std::ranges::for_each(parcel->tickets, std::bind_front(&Inbox::Drop, this));
+  std::erase_if(tile_batches_, [&](const auto& entry) {
+    const std::shared_ptr<Held> tile_batch = entry.second.lock();
+    if (tile_batch && (tile_batch->is_whole() || now - tile_batch->heard_at < kAbandonedSeconds))
+      return false;
+    if (tile_batch) std::ranges::for_each(tile_batch->tickets, std::bind_front(&Inbox::Drop, this));
     return true;
   });
 }

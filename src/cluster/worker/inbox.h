@@ -1,11 +1,12 @@
 // Keeps the queries of the tiles that owners have parked at this holder, in memory or on scratch.
 //
-// A parcel is arriving, from its first piece to its last, and is then parked. It goes with its last tile. It
-// is only a copy: its owner sends again whatever is declined, dropped or damaged here.
+// A tile batch is arriving, from its first piece to its last, and is then parked. It goes with its last tile.
+// It is only a copy: its owner sends again whatever is declined, dropped or damaged here.
 //
-// A parcel that the planned room cannot take is declined. In memory, its tiles share its queries. On scratch,
-// pieces gather until they fill a segment, which has each tile's queries together, stripe by stripe. So a
-// stop reads only what it needs, and in order. A piece that comes while the disk is far behind is refused.
+// A tile batch that the planned room cannot take is declined. In memory, its tiles share its queries. On
+// scratch, pieces gather until they fill a segment, which has each tile's queries together, stripe by stripe.
+// So a stop reads only what it needs, and in order. A piece that comes while the disk is far behind is
+// refused.
 #pragma once
 
 #include <functional>
@@ -16,7 +17,7 @@
 #include "cluster/worker/job_context.h"
 #include "cluster/worker/ticket.h"
 #include "exchange/scratch_rows.h"
-#include "join/parcel.h"
+#include "join/tile_batch.h"
 
 namespace nearjoin {
 
@@ -27,13 +28,13 @@ class Inbox {
 
   Inbox(JobContext& context, OnParked on_parked) : context_(context), on_parked_(std::move(on_parked)) {}
 
-  void OnPiece(const Caller& caller, const ParcelPiece& piece, bool takes_parcels);
-  void OnFloors(ParcelFloors floors);
+  void OnPiece(const Caller& caller, const TileBatchPiece& piece, bool takes_tile_batches);
+  void OnFloors(TileBatchFloors floors);
 
   // Removes a tile that is parked. The result is for any thread, and throws if the disk fails.
   std::function<TileInput()> Take(const Ticket& ticket);
   void Drop(const Ticket& ticket) { tiles_.erase(ticket); }
-  // It then takes no more parcels.
+  // It then takes no more tile batches.
   void NoteFailure(const Error& error);
   void Tick();
 
@@ -62,18 +63,18 @@ class Inbox {
   };
 
   struct Tile {
-    std::shared_ptr<Held> parcel;
-    std::shared_ptr<const Party> party;  // It lists its members.
+    std::shared_ptr<Held> tile_batch;
+    std::shared_ptr<const QuerySubset> subset;  // It lists its members.
     std::vector<std::shared_ptr<Stretch>> stretches;
   };
 
-  std::shared_ptr<Held> Find(uint64_t parcel) const;
+  std::shared_ptr<Held> Find(uint64_t tile_batch) const;
   uint64_t MemoryBytes() const;
   uint64_t SegmentBytes() const;
   bool HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const;
   // Null if it is declined.
-  std::shared_ptr<Held> Admit(const Address& owner, const ParcelPiece& first, bool takes_parcels);
-  void Append(Held& parcel, const Batch& rows);
+  std::shared_ptr<Held> Admit(const Address& owner, const TileBatchPiece& first, bool takes_tile_batches);
+  void Append(Held& tile_batch, const Batch& rows);
   // Those of the tiles that are still here.
   void Announce(std::vector<Ticket> tickets);
   // Those that are still wanted, and their bytes.
@@ -83,7 +84,7 @@ class Inbox {
   JobContext& context_;
   OnParked on_parked_;
   std::map<Ticket, Tile> tiles_;
-  std::map<uint64_t, std::weak_ptr<Held>> parcels_;
+  std::map<uint64_t, std::weak_ptr<Held>> tile_batches_;
   std::vector<std::weak_ptr<Stretch>> unwritten_;
   std::vector<std::weak_ptr<const ScratchRows>> segments_;
   uint64_t busy_bytes_ = 0;  // Of the pieces that are being unsealed or written.

@@ -19,11 +19,11 @@
 namespace nearjoin {
 
 struct JobContext {
-  JobContext(Runtime& runtime, std::string run_id, const std::function<void()>& report_now)
+  JobContext(Runtime& runtime, std::string plan_id, const std::function<void()>& report_now)
       : runtime(runtime),
         report_now(report_now),
         troubles(runtime, report_now),
-        peers(runtime, std::move(run_id)),
+        peers(runtime, std::move(plan_id)),
         calls(runtime, peers, OnError()),
         store_gate(runtime, report_now) {}
 
@@ -36,9 +36,9 @@ struct JobContext {
   Calls calls;
   StoreGate store_gate;
   Turnstile busy_blocks{runtime, SIZE_MAX};  // Those that are being opened, routed or merged.
-  // For the parcels that go ahead, each of which has one piece on its way: to all holders, and to each.
-  Turnstile parcels_ahead{runtime, 8};
-  std::map<Address, Turnstile> parcels_ahead_to;
+  // For the tile batches that go ahead, each of which has one piece on its way: to all holders, and to each.
+  Turnstile tile_batches_ahead{runtime, 8};
+  std::map<Address, Turnstile> tile_batches_ahead_to;
   Turnstile taking_queries{runtime, 1};  // Those that a streamed base meets.
   Turnstile lone_queries{runtime, 1};    // Those that pass a block's bounds by themselves.
   bool store_is_busy = false;

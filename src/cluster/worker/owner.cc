@@ -33,10 +33,11 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   const std::shared_ptr<const Work> work = context_.work;
   const Step& step = StepAt(work->plan(), task_.step);
   const Task task = task_.ToProto();
-  if (!relay_.findings().router || !relay_.partition()) co_await AwaitFinalDeal();
-  auto block = co_await Compute([=, &step, findings = relay_.findings(), inputs = std::move(inputs)] {
-    const Role role = RoleOf(*work, task, findings);
-    return std::make_shared<const Block>(OpenBlock(work->plan(), step, role, findings, inputs, work->pool()));
+  if (!relay_.broadcasts().router || !relay_.partition()) co_await AwaitFinalDeal();
+  auto block = co_await Compute([=, &step, broadcasts = relay_.broadcasts(), inputs = std::move(inputs)] {
+    const Role role = RoleOf(*work, task, broadcasts);
+    return std::make_shared<const Block>(
+        OpenBlock(work->plan(), step, role, broadcasts, inputs, work->pool()));
   });
 
   std::vector<Candidates> best;
@@ -47,27 +48,27 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
     while (!round_.visits.empty() || !delivery_.is_idle() || !unmerged_.empty() ||
            delivery_.parking().awaits_floors())
       round_ = co_await Travel();
-    best.push_back(co_await Compute([span = span_, met = trail_->meetings()] {
+    best.push_back(co_await Compute([span = span_, met = checkpointer_->meetings()] {
       span->RequireAnswered(met);
       return span->best();
     }));
-    for (const auto [stripe, sum] : trail_->meetings()) met[stripe] += sum;
-    counters_.set_pairs(counters_.pairs() + trail_->skipped_pairs());
-    if (!trail_->stored_url().empty()) waypoints.push_back(trail_->stored_url());
-    trail_.reset();
+    for (const auto [stripe, sum] : checkpointer_->meetings()) met[stripe] += sum;
+    counters_.set_pairs(counters_.pairs() + checkpointer_->skipped_pairs());
+    if (!checkpointer_->stored_url().empty()) waypoints.push_back(checkpointer_->stored_url());
+    checkpointer_.reset();
   }
   co_await AwaitFinalDeal();
-  const Findings findings = relay_.findings();
+  const Broadcasts broadcasts = relay_.broadcasts();
   block = co_await Compute([=, &step, partition = relay_.partition(), best = std::move(best)] {
     return std::make_shared<const Block>(
-        Searched(work->plan(), step, findings, *partition, *block, best, met));
+        Searched(work->plan(), step, broadcasts, *partition, *block, best, met));
   });
 
   std::vector<WrittenPart> parts;
   if (step.writes_result()) parts = co_await Write(block);
   const auto close = [=] {
     DeleteWaypoints(*work, waypoints);
-    return CloseBlock(*work, task, *block, findings);
+    return CloseBlock(*work, task, *block, broadcasts);
   };
   Yield yield = co_await scope_.Persist(close, context_.OnError(task_));
   fullness_ = FullnessOf(work->plan(), block->best);
@@ -79,19 +80,19 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 
 Future<> Owner::AwaitFinalDeal() {
   return scope_.Expect(
-      [this](const auto& go_on) { relay_.When(FindingForStripes(context_.plan()), scope_, go_on); });
+      [this](const auto& go_on) { relay_.When(BroadcastForStripes(context_.plan()), scope_, go_on); });
 }
 
 Future<Round> Owner::Route(std::shared_ptr<const Block> block, size_t first) {
   auto [span,
-        round] = co_await Compute([work = context_.work, step = task_.step, findings = relay_.findings(),
+        round] = co_await Compute([work = context_.work, step = task_.step, broadcasts = relay_.broadcasts(),
                                    partition = relay_.partition(), block, first] {
-    return Span(work->plan(), StepAt(work->plan(), step), findings, partition, *block, first, work->pool())
+    return Span(work->plan(), StepAt(work->plan(), step), broadcasts, partition, *block, first, work->pool())
         .NextRound(work->pool());
   });
   // Any answers so far were for other visits.
   span_ = std::make_shared<const Span>(std::move(span));
-  trail_.emplace(context_);
+  checkpointer_.emplace(context_);
   unmerged_.clear();
   unmerged_rows_ = 0;
   co_return std::move(round);
@@ -99,7 +100,7 @@ Future<Round> Owner::Route(std::shared_ptr<const Block> block, size_t first) {
 
 Future<Round> Owner::BeginSpan(std::shared_ptr<const Block> block, size_t first) {
   Parking& parking = delivery_.parking();
-  const bool is_early = !relay_.Has(FindingForStripes(context_.plan()));
+  const bool is_early = !relay_.Has(BroadcastForStripes(context_.plan()));
   const std::shared_ptr<const Partition> early = relay_.partition();
   Round round = co_await Route(block, first);
   if (is_early) {
@@ -120,7 +121,8 @@ Future<Round> Owner::BeginSpan(std::shared_ptr<const Block> block, size_t first)
   }
   // With an elevator, all visits of a round open at once, and leaving some out later would save less.
   const bool expects_waypoint = context_.loses_blocks || (context_.layout().has_elevator() && !is_early);
-  co_await trail_->Look(StepAt(context_.plan(), task_.step), *span_, relay_.partition(), expects_waypoint);
+  co_await checkpointer_->Look(StepAt(context_.plan(), task_.step), *span_, relay_.partition(),
+                               expects_waypoint);
   co_return round;
 }
 
@@ -128,8 +130,8 @@ void Owner::CatchUp() {
   std::vector<Visit>& visits = round_.visits;
   Parking& parking = delivery_.parking();
   std::ranges::move(parking.TakeReturned(), std::back_inserter(visits));
-  if (auto saved = trail_->CatchUp()) {
-    const auto skips = std::bind_front(&Trail::Skips, &*trail_);
+  if (auto saved = checkpointer_->CatchUp()) {
+    const auto skips = std::bind_front(&Checkpointer::Skips, &*checkpointer_);
     std::erase_if(visits, skips);
     std::erase_if(away_, skips);
     parking.Recall(skips);
@@ -141,7 +143,7 @@ void Owner::CatchUp() {
 Future<Round> Owner::Travel() {
   std::vector<Visit>& visits = round_.visits;
   Parking& parking = delivery_.parking();
-  std::erase_if(visits, std::bind_front(&Trail::Skips, &*trail_));
+  std::erase_if(visits, std::bind_front(&Checkpointer::Skips, &*checkpointer_));
   CatchUp();
   parking.Park(visits);
   ArrangeVisits();
@@ -158,13 +160,13 @@ Future<Round> Owner::Travel() {
     const bool has_floors = parking.awaits_floors() && !delivery_.AwaitsHome() &&
                             std::ranges::count(visits, Visit::kHome, &Visit::place) == 0;
     const bool ends_round = visits.empty() && away_.empty() && delivery_.is_idle();
-    const bool saves = !round_.rests_on_floors && !unmerged_.empty() && trail_->IsDue(*span_);
+    const bool saves = !round_.rests_on_floors && !unmerged_.empty() && checkpointer_->IsDue(*span_);
     if (!ends_round && !has_floors && !saves && !ShouldMerge()) {
       co_await scope_.Expect([this](const auto& wake) { on_result_ = wake; });
       continue;
     }
     // Every other visit that was counted has its answer among those that are merged next, or were before.
-    if (saves) trail_->NoteAllBut(delivery_.OpenNames());
+    if (saves) checkpointer_->NoteAllBut(delivery_.OpenNames());
     unmerged_rows_ = 0;
     const auto results = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}));
     auto [span, next] = co_await Compute([work = context_.work, span = span_, ends_round, results] {
@@ -172,7 +174,7 @@ Future<Round> Owner::Travel() {
       return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
     });
     span_ = std::make_shared<const Span>(std::move(span));
-    if (saves && !(ends_round && next.visits.empty())) trail_->Save(span_);
+    if (saves && !(ends_round && next.visits.empty())) checkpointer_->Save(span_);
     if (has_floors) {
       parking.GiveFloors();
       std::ranges::move(std::exchange(away_, {}), std::back_inserter(visits));
@@ -251,10 +253,10 @@ bool Owner::ShouldMerge() const {
 std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
   const Visit* open = delivery_.Find(visit);
   if (open == nullptr) return nullptr;
-  return [span = span_, party = open->party] { return span->TileFor(*party); };
+  return [span = span_, subset = open->subset] { return span->TileFor(*subset); };
 }
 
-void Owner::OnResult(const Address& holder, ParcelResult result) {
+void Owner::OnResult(const Address& holder, TileBatchResult result) {
   std::vector<Candidates> candidates;
   try {
     for (TileResult& tile : *result.mutable_tiles())
@@ -270,18 +272,18 @@ void Owner::OnResult(const Address& holder, ParcelResult result) {
   OnCandidates(holder, result, std::move(candidates));
 }
 
-void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
+void Owner::OnCandidates(const Address& holder, const TileBatchResult& result,
                          std::vector<Candidates> candidates) {
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
     Candidates& rows = *found++;
     const Visit* open = delivery_.Find(tile.visit());
     if (open == nullptr) continue;
     if (tile.has_crowding()) return context_.OnError(task_)(ToError(tile.crowding()));
-    VisitResult visit{open->party, std::move(rows), open->stripe, tile.stripe_fingerprint()};
-    trail_->Count(*open, tile,
-                  visit.party->probes.size() > 0
-                      ? tile.probes()
-                      : span_->SumOfSettled(*visit.party, tile.doubted()) * visit.fingerprint);
+    VisitResult visit{open->subset, std::move(rows), open->stripe, tile.stripe_fingerprint()};
+    checkpointer_->Count(*open, tile,
+                         visit.subset->probes.size() > 0
+                             ? tile.probes()
+                             : span_->SumOfSettled(*visit.subset, tile.doubted()) * visit.fingerprint);
     delivery_.Close(holder, tile, visit.candidates);
     counters_.set_tiles(counters_.tiles() + 1);
     counters_.set_pairs(counters_.pairs() + tile.pairs());
@@ -341,8 +343,8 @@ Future<Batch> Owner::FetchColumns(uint32_t stripe, std::vector<uint64_t> positio
                                std::bind_front(&Peers::IsSilent, &context_.peers));
   };
   for (size_t tries = 0;; co_await scope_.Sleep(kTickSeconds)) {
-    const auto turn =
-        co_await scope_.Expect<Turnstile::Turn>([&](const auto& begin) { fetching_.Enter(scope_, begin); });
+    const auto permit =
+        co_await scope_.Expect<Turnstile::Permit>([&](const auto& begin) { fetching_.Enter(scope_, begin); });
     const std::vector<Address> holders = PreferredHolders(context_, stripe);
     if (holders.empty()) continue;
     const auto reply = co_await scope_.Expect<std::optional<Reply>>([&](const auto& done) {

@@ -11,9 +11,9 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/worker/broadcast_relay.h"
+#include "cluster/worker/checkpointer.h"
 #include "cluster/worker/delivery.h"
-#include "cluster/worker/findings_relay.h"
-#include "cluster/worker/trail.h"
 
 namespace nearjoin {
 
@@ -21,7 +21,7 @@ inline constexpr double kWriteCost = 0.01;
 
 class Owner {
  public:
-  Owner(JobContext& context, FindingsRelay& relay, TaskId task)
+  Owner(JobContext& context, BroadcastRelay& relay, TaskId task)
       : context_(context), relay_(relay), task_(task) {}
 
   // `inputs` has the rows of the block's needs. The caller keeps the product.
@@ -31,10 +31,10 @@ class Owner {
 
   void OnClaim(const Address& holder, const TileKeys& tiles) { delivery_.OnClaim(holder, tiles); }
   void OnDecline(const Address& holder, const TileKeys& tiles) { delivery_.OnDecline(holder, tiles); }
-  void OnResult(const Address& holder, ParcelResult result);
+  void OnResult(const Address& holder, TileBatchResult result);
   // Within one worker, rows and candidates are shared, not sealed. Null unless the visit is open.
   std::function<TileInput()> InputOf(uint64_t visit) const;
-  void OnCandidates(const Address& holder, const ParcelResult& result, std::vector<Candidates> candidates);
+  void OnCandidates(const Address& holder, const TileBatchResult& result, std::vector<Candidates> candidates);
   void Tick() { delivery_.Tick(); }
   // Tells the holders that its parked tiles are no longer wanted.
   void Abandon() {
@@ -45,9 +45,9 @@ class Owner {
   template <typename Work>
   auto Compute(Work work) {
     return scope_.Expect<decltype(work())>([&](const auto& done) {
-      context_.busy_blocks.Enter(scope_, [this, done, work = std::move(work)](Turnstile::Turn turn) {
+      context_.busy_blocks.Enter(scope_, [this, done, work = std::move(work)](Turnstile::Permit permit) {
         scope_.Persist(
-            0, work, [done, turn = std::move(turn)](auto result) { done(std::move(result)); },
+            0, work, [done, permit = std::move(permit)](auto result) { done(std::move(result)); },
             context_.OnError(task_));
       });
     });
@@ -76,13 +76,13 @@ class Owner {
   Future<Batch> FetchColumns(uint32_t stripe, std::vector<uint64_t> positions);
 
   JobContext& context_;
-  FindingsRelay& relay_;
+  BroadcastRelay& relay_;
   TaskId task_;
 
   std::shared_ptr<const Span> span_;
-  std::optional<Trail> trail_;  // Of the span.
-  Round round_;                 // Holds the visits that are not open yet, with the next one last.
-  std::vector<Visit> away_;     // Likewise, until their floors are known.
+  std::optional<Checkpointer> checkpointer_;  // Of the span.
+  Round round_;              // Holds the visits that are not open yet, with the next one last.
+  std::vector<Visit> away_;  // Likewise, until their floors are known.
   Delivery delivery_{context_, task_, span_, [this] { on_result_(); }};
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;

@@ -12,7 +12,7 @@ namespace {
 // Any number of owners may each have a few pieces on their way to one holder.
 constexpr uint64_t kPieceBytes = kMiB;
 constexpr uint64_t kMemoryPerPiece = 512;
-constexpr size_t kParcelsPerHolder = 2;
+constexpr size_t kTileBatchesPerHolder = 2;
 constexpr int kTriesOfPiece = 5;
 // A tile that is answered sooner is not worth an offer to another copy.
 constexpr double kSpareSeconds = 0.5;
@@ -46,7 +46,7 @@ TileKey::Standing Parking::StandingOf(const Visit& visit) const {
 
 void Parking::AddTo(TileKeys& keys, uint64_t number, const Tile& tile, TileKey::Standing standing) const {
   TileKey& key = AddKey(keys, task_, tile.visit.stripe, number);
-  key.set_queries(tile.visit.party->SizeAmong(span_->size()));
+  key.set_queries(tile.visit.subset->SizeAmong(span_->size()));
   key.set_excluded_bytes(tile.visit.excluded_bytes);
   key.set_standing(standing);
   key.set_is_parked(standing != TileKey::SPARE);
@@ -85,57 +85,59 @@ void Parking::NoteWait(const Tile& tile) {
 
 void Parking::Distribute(std::vector<Visit>& visits) {
   const Address& self = context_.runtime.address();
-  std::map<Address, uint64_t> parcel_for;
+  std::map<Address, uint64_t> tile_batch_for;
   std::set<Address> homes;
   std::erase_if(visits, [&](const Visit& visit) {
-    if (visit.party->probes.size() == 0 || visit.may_sketch) return false;
+    if (visit.subset->probes.size() == 0 || visit.may_sketch) return false;
     const std::vector<Address> holders = HoldersFor(visit.stripe);
     if (holders.empty() || (holders.front() != self && context_.layout().inbox_bytes() == 0)) return false;
-    const uint64_t parcel = parcel_for.try_emplace(holders.front(), context_.runtime.Random()).first->second;
+    const uint64_t tile_batch =
+        tile_batch_for.try_emplace(holders.front(), context_.runtime.Random()).first->second;
     const uint64_t number = context_.runtime.Random();
     const Tile& tile = tiles_[number] = {.visit = visit,
                                          .holder = holders.front(),
-                                         .parcel = parcel,
+                                         .tile_batch = tile_batch,
                                          .is_parked = holders.front() == self,
                                          .due_since = context_.runtime.Now()};
-    parcels_[parcel].tiles.push_back(number);
-    parcels_[parcel].is_parked = tile.is_parked;
+    tile_batches_[tile_batch].tiles.push_back(number);
+    tile_batches_[tile_batch].is_parked = tile.is_parked;
     if (tile.is_parked) AddTo(offers_[self], number, tile, StandingOf(visit));
     if (visit.place == Visit::kHome) homes.insert(tile.holder);
     return true;
   });
   Post();
-  std::vector<std::pair<Address, uint64_t>> order(parcel_for.begin(), parcel_for.end());
+  std::vector<std::pair<Address, uint64_t>> order(tile_batch_for.begin(), tile_batch_for.end());
   std::ranges::sort(order, {},
                     [&](const auto& to) { return std::pair(!homes.contains(to.first), to.second); });
-  for (const auto& [holder, parcel] : order) {
-    if (holder != self) Ship(parcel, holder);
+  for (const auto& [holder, tile_batch] : order) {
+    if (holder != self) Ship(tile_batch, holder);
   }
 }
 
-std::vector<uint64_t> Parking::TilesOf(uint64_t parcel) const {
-  return parcels_.contains(parcel) ? parcels_.at(parcel).tiles : std::vector<uint64_t>();
+std::vector<uint64_t> Parking::TilesOf(uint64_t tile_batch) const {
+  return tile_batches_.contains(tile_batch) ? tile_batches_.at(tile_batch).tiles : std::vector<uint64_t>();
 }
 
-Detached Parking::Ship(uint64_t parcel, Address holder) {
+Detached Parking::Ship(uint64_t tile_batch, Address holder) {
   const auto enter = [this](Turnstile& turnstile) {
-    return scope_.Expect<Turnstile::Turn>([&](const auto& begin) { turnstile.Enter(scope_, begin); });
+    return scope_.Expect<Turnstile::Permit>([&](const auto& begin) { turnstile.Enter(scope_, begin); });
   };
-  const auto holders_turn = co_await enter(
-      context_.parcels_ahead_to.try_emplace(holder, context_.runtime, kParcelsPerHolder).first->second);
-  const auto turn = co_await enter(context_.parcels_ahead);
-  if (!parcels_.contains(parcel)) co_return;
+  const auto holders_permit = co_await enter(
+      context_.tile_batches_ahead_to.try_emplace(holder, context_.runtime, kTileBatchesPerHolder)
+          .first->second);
+  const auto permit = co_await enter(context_.tile_batches_ahead);
+  if (!tile_batches_.contains(tile_batch)) co_return;
 
   TileKeys keys;
-  std::vector<std::shared_ptr<const Party>> parties;
-  for (const uint64_t number : TilesOf(parcel)) {
+  std::vector<std::shared_ptr<const QuerySubset>> subsets;
+  for (const uint64_t number : TilesOf(tile_batch)) {
     const Tile& tile = tiles_.at(number);
     AddTo(keys, number, tile, StandingOf(tile.visit));
-    parties.push_back(tile.visit.party);
+    subsets.push_back(tile.visit.subset);
   }
-  const auto members = std::make_shared<const std::vector<uint32_t>>(MembersOfAny(*span_, parties));
+  const auto members = std::make_shared<const std::vector<uint32_t>>(MembersOfAny(*span_, subsets));
   if (std::ranges::count(keys.keys(), TileKey::FLOORLESS, &TileKey::standing) > 0)
-    parcels_.at(parcel).members = *members;
+    tile_batches_.at(tile_batch).members = *members;
   const uint64_t row_bytes = DivideUp(BytesToCopy(span_->queries().batch), span_->size());
   const size_t step = DivideUp(
       SizeOf("piece", 256, std::min(kPieceBytes, context_.plan().worker_bytes() / kMemoryPerPiece + 1)),
@@ -145,37 +147,38 @@ Detached Parking::Ship(uint64_t parcel, Address holder) {
   for (size_t first = 0; first < members->size() && is_taken; first += step) {
     const auto pack = [=, span = span_, identity = context_.work->identity()] {
       Question question;
-      ParcelPiece& piece = *question.mutable_to_park();
-      piece.set_parcel(parcel);
+      TileBatchPiece& piece = *question.mutable_to_park();
+      piece.set_tile_batch(tile_batch);
       piece.set_first(first);
       const auto some = std::span(*members).subspan(first, std::min(step, members->size() - first));
       piece.set_queries(SealForWire(Pick(span->queries().batch, {some.begin(), some.end()}),
-                                    identity + Hash(first, parcel)));
+                                    identity + Hash(first, tile_batch)));
       if (first > 0) return question;
       *piece.mutable_contents()->mutable_tiles() = keys;
-      *piece.mutable_contents()->mutable_packed() = PackAllButQueries(*span, parties, *members);
+      *piece.mutable_contents()->mutable_packed() = PackAllButQueries(*span, subsets, *members);
       piece.set_bytes(row_bytes * members->size());
       return question;
     };
-    is_taken = co_await Deliver(parcel, holder, pack);
+    is_taken = co_await Deliver(tile_batch, holder, pack);
   }
-  if (!parcels_.contains(parcel)) co_return;
-  if (!is_taken) co_return Return(WithdrawAll([&](const Tile& tile) { return tile.parcel == parcel; }));
-  parcels_.at(parcel).is_parked = true;
-  for (const uint64_t number : TilesOf(parcel)) tiles_.at(number).is_parked = true;
-  if (!awaits_floors_) SendFloors(parcel);
+  if (!tile_batches_.contains(tile_batch)) co_return;
+  if (!is_taken)
+    co_return Return(WithdrawAll([&](const Tile& tile) { return tile.tile_batch == tile_batch; }));
+  tile_batches_.at(tile_batch).is_parked = true;
+  for (const uint64_t number : TilesOf(tile_batch)) tiles_.at(number).is_parked = true;
+  if (!awaits_floors_) SendFloors(tile_batch);
 }
 
 // A holder refuses a piece that is damaged, or that comes while its disk is behind.
-Future<bool> Parking::Deliver(uint64_t parcel, Address holder, std::function<Question()> pack) {
+Future<bool> Parking::Deliver(uint64_t tile_batch, Address holder, std::function<Question()> pack) {
   for (int tries = 0; tries < kTriesOfPiece; ++tries) {
     if (context_.peers.IsSilent(holder) && context_.peers.IsLost(holder, 0)) break;
     if (tries > 1) co_await scope_.Sleep(scope_.Jittered(std::ldexp(kTickSeconds, tries)));
     Question question = co_await scope_.Persist(pack, context_.OnError(task_));
-    if (!parcels_.contains(parcel)) break;
+    if (!tile_batches_.contains(tile_batch)) break;
     const auto reply = co_await scope_.Expect<std::optional<Reply>>(
         [&](const auto& done) { context_.calls.Ask(scope_, holder, std::move(question), done); });
-    if (!parcels_.contains(parcel)) break;
+    if (!tile_batches_.contains(tile_batch)) break;
     if (reply) co_return true;
   }
   co_return false;
@@ -189,8 +192,8 @@ void Parking::GiveFloors() {
     if (tile.holder == context_.runtime.address() && tile.visit.place == Visit::kAway)
       AddTo(offers_[tile.holder], number, tile, TileKey::VISITOR);
   }
-  for (const auto& [parcel, shipment] : parcels_) {
-    if (shipment.is_parked) SendFloors(parcel);
+  for (const auto& [tile_batch, shipment] : tile_batches_) {
+    if (shipment.is_parked) SendFloors(tile_batch);
   }
   Post();
 }
@@ -199,17 +202,17 @@ void Parking::RaiseFloors() {
   const size_t answered = visitors_ - std::min(visitors_, tiles_.size());
   if (awaits_floors_ || answered <= 2 * answered_visitors_ || answered < kFirstRaiseShare * visitors_) return;
   answered_visitors_ = answered;
-  for (const auto& [parcel, shipment] : parcels_) {
+  for (const auto& [tile_batch, shipment] : tile_batches_) {
     NoteShortcut("raised floors", shipment.is_parked && !shipment.members.empty());
-    if (shipment.is_parked) SendFloors(parcel);
+    if (shipment.is_parked) SendFloors(tile_batch);
   }
 }
 
-void Parking::SendFloors(uint64_t parcel) {
-  const Shipment& shipment = parcels_.at(parcel);
+void Parking::SendFloors(uint64_t tile_batch) {
+  const Shipment& shipment = tile_batches_.at(tile_batch);
   if (shipment.members.empty()) return;
   PeerMessage message;
-  message.mutable_floors()->set_parcel(parcel);
+  message.mutable_floors()->set_tile_batch(tile_batch);
   Floors& floors = *message.mutable_floors()->mutable_floors() = span_->FloorsFor(shipment.members);
   floors.clear_own_lists();
   context_.peers.Send(tiles_.at(shipment.tiles.front()).holder, std::move(message));
@@ -226,9 +229,9 @@ void Parking::Post() {
 
 Parking::Tile Parking::Remove(uint64_t number) {
   Tile tile = std::move(tiles_.extract(number).mapped());
-  std::vector<uint64_t>& others = parcels_.at(tile.parcel).tiles;
+  std::vector<uint64_t>& others = tile_batches_.at(tile.tile_batch).tiles;
   std::erase(others, number);
-  if (others.empty()) parcels_.erase(tile.parcel);
+  if (others.empty()) tile_batches_.erase(tile.tile_batch);
   return tile;
 }
 
@@ -290,7 +293,7 @@ void Parking::OnAnswer(const Address& holder, uint64_t number) {
 void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
   tile.has_spares = true;
   const uint64_t fewest = std::min(kFewestSpareQueries, DivideUp(context_.layout().block_rows(), 16));
-  if (!widens && tile.visit.party->queries.size() < SizeOf("spare", 1, fewest)) return;
+  if (!widens && tile.visit.subset->queries.size() < SizeOf("spare", 1, fewest)) return;
   std::vector<Address> others = HoldersFor(tile.visit.stripe);
   std::erase(others, tile.holder);
   others.resize(std::min(others.size(), widens ? tile.spares.size() + 1 : 1));

@@ -1,7 +1,7 @@
 // Sends a block's tiles of queries that probe ahead to their holders, whether or not their stripes are ready.
 //
-// Each tile goes to one copy of its stripe. The tiles for one holder are a parcel, which has each query once,
-// and travels a piece at a time. A tile is on its way, or parked, and leaves here in one of three ways:
+// Each tile goes to one copy of its stripe. The tiles for one holder are a tile batch, which has each query
+// once, and travels a piece at a time. A tile is on its way, or parked, and leaves here in one of three ways:
 // - It is answered.
 // - A holder claims it. That is an idle copy of its stripe, or its own holder, which has lost it and was
 //   reminded. Delivery goes on with it.
@@ -18,7 +18,7 @@
 
 #include "cluster/worker/job_context.h"
 #include "cluster/worker/ticket.h"
-#include "join/parcel.h"
+#include "join/tile_batch.h"
 
 namespace nearjoin {
 
@@ -31,7 +31,7 @@ class Parking {
   struct Tile {
     Visit visit;
     Address holder;
-    uint64_t parcel = 0;
+    uint64_t tile_batch = 0;
     bool is_parked = false;
     std::set<Address> spares;  // The other holders that it was offered to.
     bool has_spares = false;   // Or had none to choose from.
@@ -79,12 +79,12 @@ class Parking {
   std::vector<Address> HoldersFor(uint32_t stripe) const;
   void NoteWait(const Tile& tile);
   void Distribute(std::vector<Visit>& visits);
-  Detached Ship(uint64_t parcel, Address holder);
+  Detached Ship(uint64_t tile_batch, Address holder);
   // False if the holder will not have it.
-  Future<bool> Deliver(uint64_t parcel, Address holder, std::function<Question()> pack);
+  Future<bool> Deliver(uint64_t tile_batch, Address holder, std::function<Question()> pack);
   // Those of its tiles that are still here.
-  std::vector<uint64_t> TilesOf(uint64_t parcel) const;
-  void SendFloors(uint64_t parcel);
+  std::vector<uint64_t> TilesOf(uint64_t tile_batch) const;
+  void SendFloors(uint64_t tile_batch);
   void OfferSpare(uint64_t number, Tile& tile, bool widens);
   Tile Remove(uint64_t number);
   // From all that know of it, but for one.
@@ -97,7 +97,7 @@ class Parking {
   const std::shared_ptr<const Span>& span_;
   std::function<void()> on_returned_;
   std::map<uint64_t, Tile> tiles_;
-  std::map<uint64_t, Shipment> parcels_;  // Each has a tile here.
+  std::map<uint64_t, Shipment> tile_batches_;  // Each has a tile here.
   std::vector<Visit> returned_;
   bool awaits_floors_ = false;
   size_t visitors_ = 0;           // The tiles that were here when they got their floors,

@@ -16,7 +16,7 @@ constexpr int kPeersPerTest = 8;
 }  // namespace
 
 void Peers::Send(const Address& to, PeerMessage body) {
-  body.set_run_id(run_id_);
+  body.set_plan_id(plan_id_);
   if (to != runtime_.address()) bytes_shipped_ += body.ByteSizeLong();
   Message message;
   *message.mutable_peer() = std::move(body);

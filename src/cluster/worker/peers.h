@@ -12,9 +12,9 @@ namespace nearjoin {
 
 class Peers {
  public:
-  Peers(Runtime& runtime, std::string run_id) : runtime_(runtime), run_id_(std::move(run_id)) {}
+  Peers(Runtime& runtime, std::string plan_id) : runtime_(runtime), plan_id_(std::move(plan_id)) {}
 
-  const std::string& run_id() const { return run_id_; }
+  const std::string& plan_id() const { return plan_id_; }
   const RouteTable& routes() const { return log_.table(); }
   RouteLog& route_log() { return log_; }
   uint64_t bytes_shipped() const { return bytes_shipped_; }
@@ -59,7 +59,7 @@ class Peers {
   bool IsUnreachable(const Address& peer) const;
 
   Runtime& runtime_;
-  std::string run_id_;
+  std::string plan_id_;
   const double began_at_ = runtime_.Now();
   RouteLog log_{runtime_};
   std::map<Address, Contact> contacts_;

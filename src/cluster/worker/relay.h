@@ -1,4 +1,4 @@
-// Brings this worker something that every worker needs, the plan or a finding, down the relay tree.
+// Brings this worker something that every worker needs, the plan or a broadcast, down the relay tree.
 //
 // It travels in pieces, which are passed on as they come. Only the roots go to its source. A worker passes
 // over an ancestor that is silent, but not one that is slow, or a slow source would get ever more callers.

@@ -49,8 +49,8 @@ class StoreGate {
   void Queue(Turnstile& line, Scope& owner, double cost, const auto& work, const auto& done,
              const Scope::OnError& failed) {
     const auto attempt = [=, this, &line, &owner](const Scope::OnError& on_error) {
-      line.Enter(owner, [=, this, &line, &owner](const Turnstile::Turn& turn) {
-        const auto count = [this, &line, done, turn, began = runtime_.Now()](auto result) {
+      line.Enter(owner, [=, this, &line, &owner](const Turnstile::Permit& permit) {
+        const auto count = [this, &line, done, permit, began = runtime_.Now()](auto result) {
           if (&line == &reads_) use_.set_has_read(true);
           use_.set_calls(use_.calls() + 1);
           use_.set_seconds(use_.seconds() + runtime_.Now() - began);

@@ -39,7 +39,7 @@ struct Ticket {
   bool rides = false;      // It waits for the elevator.
   bool is_parked = false;  // Its queries are on this worker.
   double offered_at = 0;
-  double room = 0;  // Its share of what its parcel takes of the queue.
+  double room = 0;  // Its share of what its tile batch takes of the queue.
 
   bool operator<(const Ticket& other) const {
     return std::tie(task, owner, visit) < std::tie(other.task, other.owner, other.visit);

@@ -19,7 +19,7 @@ uint64_t PairsBefore(const Ragged<uint32_t>& probes, uint64_t pairs, size_t quer
 
 }  // namespace
 
-std::optional<TileSearch::Outcome> TileSearch::Run(const Work& work, const Findings& findings,
+std::optional<TileSearch::Outcome> TileSearch::Run(const Work& work, const Broadcasts& broadcasts,
                                                    const Partition& partition, const Address& self,
                                                    const std::atomic<bool>& is_wanted) const {
   std::optional<TileInput> tile = input();
@@ -28,7 +28,7 @@ std::optional<TileSearch::Outcome> TileSearch::Run(const Work& work, const Findi
   const bool is_joined = tickets.size() > 1;
   Scored scored;
   try {
-    scored = work.Score(*stripe, findings, StepAt(work.plan(), tickets.front().task.step).kind(), *tile);
+    scored = work.Score(*stripe, broadcasts, StepAt(work.plan(), tickets.front().task.step).kind(), *tile);
   } catch (const Error& error) {
     if (!IsCrowdedError(error)) throw;
     // Joined tiles may each fit alone.

@@ -19,7 +19,7 @@ struct TileSearch {
   };
 
   // For any thread. It is empty if the tiles must be declined, and throws soon after `is_wanted` turns false.
-  std::optional<Outcome> Run(const Work& work, const Findings& findings, const Partition& partition,
+  std::optional<Outcome> Run(const Work& work, const Broadcasts& broadcasts, const Partition& partition,
                              const Address& self, const std::atomic<bool>& is_wanted) const;
 
   std::vector<Ticket> tickets;  // If there are several, each says how many of the queries are its own.

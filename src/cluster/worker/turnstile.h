@@ -13,14 +13,14 @@ namespace nearjoin {
 class Turnstile {
  public:
   // The work is over when the last copy is destroyed, which must be on the loop.
-  using Turn = std::shared_ptr<void>;
+  using Permit = std::shared_ptr<void>;
 
   Turnstile(
       Runtime& runtime, size_t width, std::function<void()> on_idle = [] {})
       : runtime_(runtime), width_(width), on_idle_(std::move(on_idle)) {}
 
   // Calls `begin` when its turn has come, perhaps at once, unless `owner` is destroyed first.
-  void Enter(const Scope& owner, std::function<void(Turn)> begin, bool is_urgent = false) {
+  void Enter(const Scope& owner, std::function<void(Permit)> begin, bool is_urgent = false) {
     waiting_.emplace(is_urgent ? waiting_.begin() + urgent_++ : waiting_.end(), owner.life(),
                      std::move(begin));
     SetWidth(width_);
@@ -33,7 +33,7 @@ class Turnstile {
       if (urgent_ > 0) --urgent_;
       if (!*life) continue;
       ++running_;
-      begin(Turn(this, [this, life = scope_.life()](void* /*self*/) { *life ? Leave() : void(); }));
+      begin(Permit(this, [this, life = scope_.life()](void* /*self*/) { *life ? Leave() : void(); }));
     }
     seconds_in_use_ = seconds_in_use();
     in_use_since_ = demand() > 0 ? std::optional(runtime_.Now()) : std::nullopt;
@@ -59,7 +59,7 @@ class Turnstile {
   size_t width_;
   std::function<void()> on_idle_;
   size_t running_ = 0;
-  std::deque<std::pair<Life, std::function<void(Turn)>>> waiting_;
+  std::deque<std::pair<Life, std::function<void(Permit)>>> waiting_;
   ptrdiff_t urgent_ = 0;  // The first of those.
   double seconds_in_use_ = 0;
   std::optional<double> in_use_since_;

@@ -36,7 +36,7 @@ class Worker : public Node {
       if (message.ping().epoch() == std::get<0>(followed_) && from == std::get<Address>(followed_))
         followed_at_ = runtime_.Now();
     } else if (message.has_pong()) {
-      if (run_) run_->NotePong(from);
+      if (job_) job_->NotePong(from);
     } else if (message.has_peer() || message.has_routes()) {
       Route(from, std::move(message));
     }
@@ -44,7 +44,7 @@ class Worker : public Node {
 
   // The leader gives it no more work, and takes it off the job once others can do without it.
   void Drain(std::function<void()> done) override {
-    if (!run_) return done();
+    if (!job_) return done();
     on_drained_ = std::move(done);
     ReportSoon();
   }
@@ -72,7 +72,7 @@ class Worker : public Node {
   }
 
   void Route(const Address& from, Message message) {
-    if (run_ && run_->Takes(message)) return run_->Receive(from, std::move(message));
+    if (job_ && job_->Takes(message)) return job_->Receive(from, std::move(message));
     // A peer may begin a job before this worker does. Its first offers, questions and routes are kept, since
     // they would be repeated only after a delay.
     if (!message.has_routes() && !message.peer().has_offer() && !message.peer().has_question()) return;
@@ -82,7 +82,8 @@ class Worker : public Node {
 
   void ReplayEarlyMessages() {
     for (auto& [from, message] : std::exchange(early_, {})) {
-      if (run_->Takes(message) || message.peer().run_id() == run_->run_id()) Route(from, std::move(message));
+      if (job_->Takes(message) || message.peer().plan_id() == job_->plan_id())
+        Route(from, std::move(message));
     }
   }
 
@@ -97,25 +98,25 @@ class Worker : public Node {
     orders_digest_ = orders.digest();
     heartbeat_seconds_ = orders.heartbeat_seconds();
 
-    if (run_ && run_->run_id() != orders.run_id()) {
-      if (run_->has_begun()) {
-        left_run_id_ = run_->run_id();
-        left_work_ = run_->work();
+    if (job_ && job_->plan_id() != orders.plan_id()) {
+      if (job_->has_begun()) {
+        left_plan_id_ = job_->plan_id();
+        left_work_ = job_->work();
         left_at_ = runtime_.Now();
       }
-      kept_ = run_->Kept();
-      run_.reset();
+      kept_ = job_->Kept();
+      job_.reset();
       ReportSoon();
     }
-    if (!run_ && on_drained_) return on_drained_();
-    if (orders.run_id().empty()) return;
-    if (!run_) {
+    if (!job_ && on_drained_) return on_drained_();
+    if (orders.plan_id().empty()) return;
+    if (!job_) {
       spdlog::info("working on job {}", orders.job_id());
-      run_.emplace(runtime_, orders, std::exchange(kept_, {}),
+      job_.emplace(runtime_, orders, std::exchange(kept_, {}),
                    WorkerJob::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); },
                                     [this] { return IsLeaving(); }});
     }
-    run_->Follow(std::move(orders));
+    job_->Follow(std::move(orders));
     ReplayEarlyMessages();
   }
 
@@ -141,10 +142,10 @@ class Worker : public Node {
       heartbeat.mutable_cache()->set_worker(runtime_.address());
       heartbeat.mutable_cache()->mutable_marks()->Assign(marks.begin(), marks.end());
     }
-    if (!left_work_.expired()) heartbeat.set_leaving_run_id(left_run_id_);
+    if (!left_work_.expired()) heartbeat.set_leaving_plan_id(left_plan_id_);
     heartbeat.set_draining(on_drained_ != nullptr);
-    if (run_) {
-      run_->Describe(heartbeat);
+    if (job_) {
+      job_->Describe(heartbeat);
     } else {
       kept_.Describe(heartbeat);
     }
@@ -173,11 +174,11 @@ class Worker : public Node {
   double followed_at_ = 0;
   uint64_t orders_digest_ = 0;
   bool report_due_ = false;
-  std::optional<WorkerJob> run_;
+  std::optional<WorkerJob> job_;
   KeptStripes kept_;  // Between jobs.
   std::deque<std::pair<Address, Message>> early_;
   std::function<void()> on_drained_;
-  std::string left_run_id_;
+  std::string left_plan_id_;
   std::weak_ptr<const Work> left_work_;
   double left_at_ = 0;
   Scope scope_;

@@ -52,7 +52,7 @@ void KeptStripes::Describe(Heartbeat& heartbeat) const {
 }
 
 WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks)
-    : context_(runtime, orders.run_id(), hooks.report_now),
+    : context_(runtime, orders.plan_id(), hooks.report_now),
       hooks_(std::move(hooks)),
       kept_(std::move(kept)),
       orders_(orders),
@@ -61,7 +61,7 @@ WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, H
   const std::shared_ptr<Store> proving = WithInputSums(runtime.store(), orders.state_url(), orders.job_id());
   context_.store = {new GuardedStore(*proving, orders.state_url(), GuardedStore::Role::kWorker),
                     [proving](const GuardedStore* store) { delete store; }};
-  if (kept_.troubled_run_id == RunIdOf(run_id())) context_.troubles.GoOnFrom(kept_.spell);
+  if (kept_.troubled_job_run == JobRunOf(plan_id())) context_.troubles.GoOnFrom(kept_.spell);
   context_.on_crowded = [this](TaskId task, const Error& error) {
     return assignments_.contains(task) && assignments_.at(task).OnCrowded(context_, task, error);
   };
@@ -71,7 +71,7 @@ WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, H
 void WorkerJob::ReadPlan() {
   const auto read = [&store = context_.runtime.store(), orders = orders_] {
     RequireSpareMemory();
-    Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
+    Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.plan_id());
     plan.mutable_heritage()->clear_finished();  // Only the leader needs them.
     return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
   };
@@ -104,11 +104,11 @@ Detached WorkerJob::Begin(Batch packed_plan) {
     kept_ = {};
   context_.work = std::move(work);
   if (context_.layout().has_elevator()) context_.busy_blocks.SetWidth(BusyBlocks(context_.plan().fleet()));
-  kept_.checked_run_id == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
+  kept_.checked_plan_id == plan_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};
-  relay_.emplace(context_, std::move(kept.findings));
-  shelf_.emplace(context_, *relay_);
+  relay_.emplace(context_, std::move(kept.broadcasts));
+  product_store_.emplace(context_, *relay_);
   holder_.emplace(context_, *relay_, std::move(kept.stripes),
                   [this](const Task& task) { return OwnerOf(task); });
   duties_ = {&*holder_};
@@ -131,7 +131,7 @@ Detached WorkerJob::CheckStores() {
   };
   const auto identity = co_await scope_.Persist(check, context_.OnError());
   if (context_.plan().has_opening()) {
-    kept_.checked_run_id = RunIdOf(context_.plan());
+    kept_.checked_plan_id = JobRunOf(context_.plan());
     kept_.state_identity = identity;
   }
   OpenGate(identity);
@@ -148,7 +148,7 @@ KeptStripes WorkerJob::Kept() const {
   KeptStripes kept =
       UsesStripes() ? KeptStripes{context_.plan().stripes_name(), relay_->ToKeep(), holder_->BuiltStripes()}
                     : kept_;
-  kept.troubled_run_id = RunIdOf(run_id());
+  kept.troubled_job_run = JobRunOf(plan_id());
   kept.spell = context_.troubles.spell();
   return kept;
 }
@@ -186,19 +186,19 @@ void WorkerJob::Apply() {
     if (Owner* owner = assigned->second.owner()) owner->Abandon();
     assignments_.erase(assigned);
   }
-  for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));
+  for (const Task& task : orders_.spares()) product_store_->Drop(TaskId::Of(task));
   declined_.clear();
   for (const Task& task : orders_.tasks()) {
     const TaskId id = TaskId::Of(task);
     if (assignments_.contains(id)) continue;
-    HasRoomFor(id) ? void(assignments_.try_emplace(id, context_, *relay_, *shelf_, id))
+    HasRoomFor(id) ? void(assignments_.try_emplace(id, context_, *relay_, *product_store_, id))
                    : declined_.push_back(id);
   }
   for (Duty* duty : duties_) duty->Follow(orders_);
-  relay_->NoteMade(orders_.findings());
+  relay_->NoteMade(orders_.broadcasts());
   for (uint32_t number = 0; const Step& step : context_.plan().steps()) {
-    if (step.has_needed_until() && std::ranges::count(orders_.findings(), step.needed_until()) > 0)
-      shelf_->DropStep(number);
+    if (step.has_needed_until() && std::ranges::count(orders_.broadcasts(), step.needed_until()) > 0)
+      product_store_->DropStep(number);
     ++number;
   }
 }
@@ -207,7 +207,7 @@ void WorkerJob::Apply() {
 bool WorkerJob::HasRoomFor(TaskId task) const {
   const uint32_t most = StepAt(context_.plan(), task.step).products_per_worker();
   if (most == 0 || std::ranges::count(orders_.trials(), task, TaskId::Of) > 0) return true;
-  std::set<uint32_t> held = shelf_->TasksOf(task.step);
+  std::set<uint32_t> held = product_store_->TasksOf(task.step);
   for (const auto& [other, assignment] : assignments_) {
     if (other.step == task.step) held.insert(other.index);
   }
@@ -222,7 +222,7 @@ Owner* WorkerJob::OwnerOf(const Task& task) {
 bool WorkerJob::Takes(const Message& message) const {
   if (message.has_routes()) return message.routes().name() == orders_.routes_name();
   const PeerMessage& peer = message.peer();
-  return peer.run_id() == run_id() &&
+  return peer.plan_id() == plan_id() &&
          (has_begun() || peer.has_answer() || (peer.has_question() && IsForThePlan(peer.question())));
 }
 
@@ -258,8 +258,8 @@ void WorkerJob::OnPeerMessage(const Address& from, PeerMessage message) {
 void WorkerJob::OnQuestion(const Address& from, const Question& question) {
   const Caller caller = context_.calls.OnQuestion(from, question);
   if (!question.meant_for().empty()) return context_.calls.PassOn(caller, question);
-  if (question.has_products()) shelf_->OnQuestion(caller, question.products());
-  if (question.has_finding()) relay_->OnQuestion(caller, question.finding(), question.piece());
+  if (question.has_products()) product_store_->OnQuestion(caller, question.products());
+  if (question.has_broadcast()) relay_->OnQuestion(caller, question.broadcast(), question.piece());
   for (Duty* duty : duties_) duty->OnQuestion(caller, question);
   if (IsForThePlan(question)) plan_relay_.OnQuestion(caller, question.piece());
 }
@@ -280,7 +280,7 @@ void WorkerJob::Tick() {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
   // While the fleet reads, cores and network are idle, so this is the time to meet the peers.
-  if (!relay_->Has(FindingForStripes(context_.plan())) && !context_.peers.has_tested_all())
+  if (!relay_->Has(BroadcastForStripes(context_.plan())) && !context_.peers.has_tested_all())
     context_.peers.TestLinks();
 }
 
@@ -299,7 +299,7 @@ Clocks WorkerJob::ReadClocks() const {
 }
 
 void WorkerJob::Describe(Heartbeat& heartbeat) const {
-  heartbeat.set_run_id(run_id());
+  heartbeat.set_plan_id(plan_id());
   context_.peers.Describe(heartbeat);
   context_.troubles.Describe(heartbeat);
   *heartbeat.mutable_clocks() = ReadClocks();
@@ -311,7 +311,7 @@ void WorkerJob::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_is_swamped(context_.calls.is_swamped());
   scratch_watch_.Describe(heartbeat);
   core_watch_.Describe(heartbeat);
-  shelf_->Describe(heartbeat);
+  product_store_->Describe(heartbeat);
   for (const Duty* duty : duties_) duty->Describe(heartbeat);
   for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();
   for (const auto& [task, assignment] : assignments_) {

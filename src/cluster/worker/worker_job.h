@@ -15,11 +15,11 @@ namespace nearjoin {
 // What a worker keeps from one job for the next.
 struct KeptStripes {
   uint64_t name = 0;  // See Plan::stripes_name.
-  Findings findings;
+  Broadcasts broadcasts;
   StripesByNumber stripes;
-  std::string checked_run_id;  // While it opened that run's files, it showed that it sees the stores.
+  std::string checked_plan_id;  // While it opened that run's files, it showed that it sees the stores.
   std::optional<std::string> state_identity;  // What it found then.
-  std::string troubled_run_id;                // Without its revision.
+  std::string troubled_job_run;               // Without its revision.
   Troubles::Spell spell;
 
   void Describe(Heartbeat& heartbeat) const;
@@ -35,7 +35,7 @@ class WorkerJob {
 
   WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
 
-  const std::string& run_id() const { return context_.peers.run_id(); }
+  const std::string& plan_id() const { return context_.peers.plan_id(); }
   // It has the plan.
   bool has_begun() const { return context_.work != nullptr; }
   // All background work holds this, so it expires once the run and that work are over.
@@ -75,8 +75,8 @@ class WorkerJob {
   KeptStripes kept_;  // Until it has begun.
   Orders orders_;
   Relay plan_relay_;  // A thousand requests for the plan would overload the store.
-  std::optional<FindingsRelay> relay_;
-  std::optional<Shelf> shelf_;
+  std::optional<BroadcastRelay> relay_;
+  std::optional<ProductStore> product_store_;
   std::optional<Holder> holder_;
   std::vector<Duty*> duties_;
   std::map<TaskId, Assignment> assignments_;

@@ -46,9 +46,9 @@ void Collector::Offer(uint32_t query, Estimates& found) {
   const auto lock = top_k_.Lock(query);
   if (top_k_.search().stops_at_first) return top_k_.StopAtFirst(query, found);
   if (top_k_.gate().has_condition()) {
-    Estimates doubtful = aside_list_.View(0);
-    top_k_.gate().Sort(query, top_k_.queries().facts[query], found, doubtful);
-    ScoreBestFirst(query, doubtful);
+    Estimates undecided = aside_list_.View(0);
+    top_k_.gate().Sort(query, top_k_.queries().facts[query], found, undecided);
+    ScoreBestFirst(query, undecided);
   }
   if (top_k_.VetsEarly(query)) DropExcluded(query, found);
   Estimates waiting = top_k_.Waiting(query);

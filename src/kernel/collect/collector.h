@@ -34,7 +34,7 @@ class Collector {
   static uint64_t BytesForGroups(uint32_t dims, uint32_t k);
 
   // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too,
-  // and their berths are open (see Gate).
+  // and their packed rows are open (see Gate).
   void Offer(uint32_t query, Estimates& found);
   // The same for rows without estimates.
   void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);

@@ -54,23 +54,26 @@ void Gate::Prefetch(std::span<const uint32_t> rows) const {
 size_t Gate::MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_panel,
                       std::span<uint64_t> words) const {
   const Ranks& ranks = shard_.ranks;
-  ranks.of_berths.Mark(*condition_.test, RangesOf(query), cell.first_berth + first_panel * kPanelRows, words);
+  ranks.of_packed_rows.Mark(*condition_.test, RangesOf(query),
+                            cell.first_packed_row + first_panel * kPanelRows, words);
   for (size_t i = 0; i < words.size(); ++i) words[i] |= ranks.with_copies[cell.first_panel + first_panel + i];
-  if (const size_t end = (first_panel + words.size()) * kPanelRows; end > cell.berths)
-    words.back() &= UINT64_MAX >> (end - cell.berths);
+  if (const size_t end = (first_panel + words.size()) * kPanelRows; end > cell.packed_rows)
+    words.back() &= UINT64_MAX >> (end - cell.packed_rows);
   return CountBits(words);
 }
 
-size_t Gate::KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_berth,
+size_t Gate::KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_packed_row,
                       std::span<uint32_t> pairs) const {
   uint64_t words[kMostCellRows / kPanelRows];
   const std::span open(words, DivideUp(pairs.size(), kPanelRows));
-  shard_.ranks.of_berths.MarkPairs(condition_, queries, cell.first_berth + first_berth, pairs, open);
+  shard_.ranks.of_packed_rows.MarkPairs(condition_, queries, cell.first_packed_row + first_packed_row, pairs,
+                                        open);
   const auto with_copies = std::span(shard_.ranks.with_copies).subspan(cell.first_panel, cell.panels());
   if (std::ranges::any_of(with_copies, std::identity())) {
     for (size_t i = 0; i < pairs.size(); ++i) {
-      const uint32_t berth = first_berth + (pairs[i] & UINT16_MAX);
-      open[i / kPanelRows] |= (with_copies[berth / kPanelRows] >> berth % kPanelRows & 1) << i % kPanelRows;
+      const uint32_t packed_row = first_packed_row + (pairs[i] & UINT16_MAX);
+      open[i / kPanelRows] |= (with_copies[packed_row / kPanelRows] >> packed_row % kPanelRows & 1)
+                              << i % kPanelRows;
     }
   }
   size_t kept = 0;
@@ -83,26 +86,26 @@ size_t Gate::KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t 
 size_t Gate::ListAllowed(uint32_t query, const PackedCell& cell, std::span<const uint64_t> open,
                          uint32_t* rows) const {
   size_t count = 0;
-  ForEachBit(open, [&](size_t berth) {
-    rows[count] = shard_.packed.row_of_berth[cell.first_berth + berth];
+  ForEachBit(open, [&](size_t packed_row) {
+    rows[count] = shard_.packed.row_of_packed[cell.first_packed_row + packed_row];
     count += SomeCopyPasses(query, rows[count]) ? 1 : 0;
   });
   return count;
 }
 
 bool Gate::LeavesNone(uint32_t query) const {
-  return closes_berths() && !MayPass(*condition_.test, RangesOf(query));
+  return closes_packed_rows() && !MayPass(*condition_.test, RangesOf(query));
 }
 
 bool Gate::LeavesFew(uint32_t query) const {
-  if (!closes_berths()) return false;
+  if (!closes_packed_rows()) return false;
   uint64_t words[Ranks::kSampled / kPanelRows];
   shard_.ranks.of_sample.Mark(*condition_.test, RangesOf(query), 0, words);
   return Pays("ranks first", CountBits(words) * kRowsPerFew <= Ranks::kSampled);
 }
 
-void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const {
-  if (is_loose_ || (closes_berths() && !shard_.ranks.has_copies.empty())) {
+void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& undecided) const {
+  if (is_loose_ || (closes_packed_rows() && !shard_.ranks.has_copies.empty())) {
     for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
       if (SomeCopyPasses(query, found.rows[i])) found.PushBack(found, i);
     }
@@ -115,7 +118,7 @@ void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estim
       if (upper < below_least || lower > above_most) {
         found.PushBack(found, i);
       } else if (lower <= above_least || upper >= below_most) {
-        doubtful.PushBack(found, i);
+        undecided.PushBack(found, i);
       }
     }
   }

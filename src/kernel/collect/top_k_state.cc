@@ -78,10 +78,11 @@ void TopKState::CountExclusions(size_t query, size_t count) {
 }
 
 bool TopKState::MeetsTwinFirst(size_t query, uint32_t row) const {
-  const uint32_t berth = shard_.packed.signs.berth_of_row[row];
-  const Twin twin = shard_.packed.signs.twins[berth];
+  const uint32_t packed_row = shard_.packed.signs.packed_row_of_row[row];
+  const Twin twin = shard_.packed.signs.twins[packed_row];
   if (search_.probes.offsets.empty()) return twin.is_original;
-  return ProbesEarlier(query, twin.list, shard_.cell_map.cells()[shard_.packed.CellOfBerth(berth)].list);
+  return ProbesEarlier(query, twin.list,
+                       shard_.cell_map.cells()[shard_.packed.CellOfPackedRow(packed_row)].list);
 }
 
 float TopKState::ValueOf(size_t query, double merit) const {

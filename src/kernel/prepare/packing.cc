@@ -20,7 +20,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Rows that share a berth have their ranks tested one by one, so fewer than these keep berths of their own.
+// Rows that share a packed row have their ranks tested one by one, so fewer than these keep packed rows of
+// their own.
 inline constexpr size_t kFewestRankedCopies = 32;
 
 // Packs one cell after another on one thread. An index is a row's place in the cell map's cell.
@@ -60,14 +61,14 @@ class Packer {
     Measure(centre);
     cell_->drift += further_drift;
     if (!cell_->filtered) {
-      cell_->originals = cell_->berths = rows_.size();
-      std::ranges::copy(rows_, &out_.row_of_berth[cell_->first_berth]);
+      cell_->originals = cell_->packed_rows = rows_.size();
+      std::ranges::copy(rows_, &out_.row_of_packed[cell_->first_packed_row]);
       std::iota(order_.data(), order_.data() + rows_.size(), 0);
       for (uint32_t panel = 0; space_.sieves() && panel < cell_->panels(); ++panel) PackSigns(panel);
       return;
     }
     Sort();
-    FillBerths();
+    FillPackedRows();
     ChooseScales();
     for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
       PackPanel(panel);
@@ -162,16 +163,16 @@ class Packer {
     hwy::VQSort(order_.data(), rows_.size(), hwy::SortAscending());
   }
 
-  // Gives each run of equal rows one berth, and leaves the index of each berth in `order_`.
-  void FillBerths() {
-    uint32_t berths = 0;
-    const auto add_berth = [&](uint32_t index, uint32_t row) {
-      const size_t berth = cell_->first_berth + berths;
-      out_.row_of_berth[berth] = row;
+  // Gives each run of equal rows one packed row, and leaves the index of each packed row in `order_`.
+  void FillPackedRows() {
+    uint32_t packed_rows = 0;
+    const auto add_packed_row = [&](uint32_t index, uint32_t row) {
+      const size_t packed_row = cell_->first_packed_row + packed_rows;
+      out_.row_of_packed[packed_row] = row;
       for (const Anchor anchor : {kOrigin, kCentre})
-        out_.biases[anchor][berth] = measures_[index].biases[anchor];
-      order_[berths++] = index;
-      if (!IsSpare(index)) cell_->originals = berths;
+        out_.biases[anchor][packed_row] = measures_[index].biases[anchor];
+      order_[packed_rows++] = index;
+      if (!IsSpare(index)) cell_->originals = packed_rows;
     };
     for (size_t next = 0; next < rows_.size();) {
       const uint64_t key = order_[next];
@@ -185,18 +186,18 @@ class Packer {
       }
       if (copies_.size() < fewest_sharing_) {
         for (size_t i = 0; i < copies_.size(); ++i)
-          add_berth(order_[next - copies_.size() + i] & kIndexMask, copies_[i]);
+          add_packed_row(order_[next - copies_.size() + i] & kIndexMask, copies_[i]);
         continue;
       }
       std::ranges::sort(copies_, std::cref(row_before_));
       for (size_t i = 1; i < copies_.size(); ++i) out_.next_copy[copies_[i - 1]] = copies_[i];
-      add_berth(index, copies_[0]);
+      add_packed_row(index, copies_[0]);
     }
-    cell_->berths = berths;
+    cell_->packed_rows = packed_rows;
   }
 
   std::span<const uint64_t> IndicesOf(uint32_t panel) const {
-    return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->berths - panel * kPanelRows));
+    return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->packed_rows - panel * kPanelRows));
   }
 
   // The staircase mixes the rows of panels that have one scale, so where it may run, like panels share
@@ -245,26 +246,28 @@ class Packer {
     const size_t groups = out_.groups;
     uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
     const uint8_t* HWY_RESTRICT bytes = bytes_.data();
-    const bool by_berth = space_.sieves();
+    const bool by_packed_row = space_.sieves();
     const size_t prefixes = space_.prefixes().size();
     float residual = 0;
     float prefix_residuals[kMostPrefixes] = {};
-    for (size_t berth = 0; berth < indices.size(); ++berth) {
-      if (const size_t later = panel * kPanelRows + berth + 2; by_berth && later < cell_->berths)
+    for (size_t packed_row = 0; packed_row < indices.size(); ++packed_row) {
+      if (const size_t later = panel * kPanelRows + packed_row + 2;
+          by_packed_row && later < cell_->packed_rows)
         PrefetchFar(Point(order_[later]), stride_ * sizeof(float));
-      const Rounded rounded = Round(space_, Point(indices[berth]), scale, ZeroPoint(space_),
-                                    by_berth ? codes + berth * stride_ : bytes_.data(), errors_.data());
+      const Rounded rounded =
+          Round(space_, Point(indices[packed_row]), scale, ZeroPoint(space_),
+                by_packed_row ? codes + packed_row * stride_ : bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
-      if (by_berth) continue;
+      if (by_packed_row) continue;
       cell_->shrinkage = std::max(cell_->shrinkage, rounded.shrinkage);
       // A vector scatter is slower than this on Zen.
 #pragma clang loop vectorize(disable)
       for (size_t group = 0; group < groups; ++group) {
-        std::memcpy(codes + (group * indices.size() + berth) * kGroupBytes, bytes + group * kGroupBytes,
+        std::memcpy(codes + (group * indices.size() + packed_row) * kGroupBytes, bytes + group * kGroupBytes,
                     kGroupBytes);
       }
       if (prefixes == 0) continue;
-      out_.code_squares[cell_->first_berth + panel * kPanelRows + berth] = SquaresOf(bytes);
+      out_.code_squares[cell_->first_packed_row + panel * kPanelRows + packed_row] = SquaresOf(bytes);
       if (prefixes == 1) continue;
       float heads[kMostPrefixes];
       float tails[kMostPrefixes];
@@ -283,24 +286,24 @@ class Packer {
     PackedSigns& signs = out_.signs;
     const uint32_t start = panel * kPanelRows;
     for (uint32_t first = start; first < start + kPanelRows; first += kWordRows) PackWordOfSigns(first);
-    for (uint32_t within = start; within < std::min(start + kPanelRows, cell_->berths); ++within) {
-      const uint32_t berth = cell_->first_berth + within;
+    for (uint32_t within = start; within < std::min(start + kPanelRows, cell_->packed_rows); ++within) {
+      const uint32_t packed_row = cell_->first_packed_row + within;
       // A row too long for float32 gets an infinite cap.
       const Measures& row = measures_[order_[within]];
       const bool fits = row.radius < kLongestPoint && cell_->centre_length < kLongestPoint;
-      signs.radii[berth] = fits ? row.radius : 0;
+      signs.radii[packed_row] = fits ? row.radius : 0;
       for (const Anchor anchor : {kOrigin, kCentre})
-        out_.biases[anchor][berth] = fits ? row.biases[anchor] : kNoCap;
+        out_.biases[anchor][packed_row] = fits ? row.biases[anchor] : kNoCap;
       const size_t word = cell_->first_panel * kPanelWords + within / kWordRows;
       const auto raise = [&](float& most, float value) {
         most = within % kWordRows == 0 ? value : std::max(most, value);
       };
-      raise(signs.word_radii[word], signs.radii[berth]);
+      raise(signs.word_radii[word], signs.radii[packed_row]);
       for (const Anchor anchor : {kOrigin, kCentre})
-        raise(signs.word_biases[anchor][word], out_.biases[anchor][berth]);
-      if (!twins_.empty()) signs.twins[berth] = twins_[rows_[order_[within]]];
-      for (uint32_t copy = out_.row_of_berth[berth]; copy != kNoCopy; copy = out_.next_copy[copy])
-        signs.berth_of_row[copy] = berth;
+        raise(signs.word_biases[anchor][word], out_.biases[anchor][packed_row]);
+      if (!twins_.empty()) signs.twins[packed_row] = twins_[rows_[order_[within]]];
+      for (uint32_t copy = out_.row_of_packed[packed_row]; copy != kNoCopy; copy = out_.next_copy[copy])
+        signs.packed_row_of_row[copy] = packed_row;
     }
   }
 
@@ -310,8 +313,9 @@ class Packer {
     const size_t dims = out_.signs.dims;
     HWY_ALIGN uint32_t words[kMostSignedDims];
     std::fill_n(words, dims, 0);
-    for (uint32_t berth = std::min<uint32_t>(first + kWordRows, cell_->berths); berth-- > first;) {
-      const float* signed_part = Point(order_[berth]) + stride_ - dims;
+    for (uint32_t packed_row = std::min<uint32_t>(first + kWordRows, cell_->packed_rows);
+         packed_row-- > first;) {
+      const float* signed_part = Point(order_[packed_row]) + stride_ - dims;
       for (size_t dim = 0; dim < dims; dim += kLanes) {
         const auto signs = hn::ShiftRight<31>(hn::BitCast(d, hn::Load(Floats(), signed_part + dim)));
         hn::Store(hn::Or(hn::ShiftLeft<1>(hn::Load(d, words + dim)), signs), d, words + dim);
@@ -344,7 +348,7 @@ class Packer {
       }
     }
     for (size_t i = 0; i < prefixes.size(); ++i) {
-      usual.heads[i] *= prefixes[i].likely_product / static_cast<float>(cell_->berths);
+      usual.heads[i] *= prefixes[i].likely_product / static_cast<float>(cell_->packed_rows);
     }
   }
 
@@ -411,28 +415,28 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
   for (const Cell& cell : cell_map.cells()) {
     cells.push_back(next);
     next.first_code += RoundUp(uint64_t{cell.rows} * groups * kGroupBytes, kCacheLine);
-    next.first_berth += cell.rows;
+    next.first_packed_row += cell.rows;
     next.first_panel += DivideUp(cell.rows, kPanelRows);
   }
   codes = Array<uint8_t>(next.first_code + (space.sieves() ? kPanelRows * space.stride() : kOverrun));
   if (space.sieves()) {
     signs.dims = SignedDims(space.stride());
     signs.words = Array<uint32_t>(next.first_panel * (kPanelRows / kWordRows) * signs.dims);
-    signs.radii = Array<float>(next.first_berth);
+    signs.radii = Array<float>(next.first_packed_row);
     for (Array<float>* by_word :
          {&signs.word_radii, &signs.word_biases[kOrigin], &signs.word_biases[kCentre]})
       *by_word = Zeros(next.first_panel * kPanelWords);
-    signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_berth);
-    signs.berth_of_row = Array<uint32_t>(base.rows());
+    signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_packed_row);
+    signs.packed_row_of_row = Array<uint32_t>(base.rows());
   }
-  row_of_berth = Array<uint32_t>(next.first_berth + kPanelRows);
-  code_squares = Array<int32_t>(space.prefixes().empty() ? 0 : row_of_berth.size());
+  row_of_packed = Array<uint32_t>(next.first_packed_row + kPanelRows);
+  code_squares = Array<int32_t>(space.prefixes().empty() ? 0 : row_of_packed.size());
   for (Array<float>* by_panel : {&scales, &inverse_scales, &radii, &residuals}) {
     *by_panel = Zeros(next.first_panel);
   }
   for (const Anchor anchor : {kOrigin, kCentre}) {
     panel_biases[anchor] = Zeros(next.first_panel);
-    biases[anchor] = Array<float>(row_of_berth.size());
+    biases[anchor] = Array<float>(row_of_packed.size());
   }
   for (size_t i = 0; i < space.prefixes().size(); ++i) {
     prefix_residuals.push_back(Zeros(next.first_panel));

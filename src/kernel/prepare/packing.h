@@ -1,9 +1,9 @@
 // The base as the filter reads it: each cell's distinct rows, less the cell's centre, rounded to codes.
 //
-// A distinct row has a berth. Each 64 berths of a cell form a panel with one scale, whose codes are laid out
-// by group (4 bytes of a code), then berth. A cell's last panel may be narrower.
+// A distinct row has a packed row. Each 64 packed rows of a cell form a panel with one scale, whose codes are
+// laid out by group (4 bytes of a code), then packed row. A cell's last panel may be narrower.
 //
-// For a sieve, a cell's centre is its list's centroid, and the codes lie berth by berth.
+// For a sieve, a cell's centre is its list's centroid, and the codes lie packed row by packed row.
 #pragma once
 
 #include <algorithm>
@@ -23,8 +23,8 @@ inline constexpr uint32_t kPanelRows = 64;
 inline constexpr uint32_t kGroupBytes = 4;
 inline constexpr uint32_t kNoCopy = UINT32_MAX;
 
-// For a sieve, each 512 berths of a cell form a block, whose last may be narrower. A plane has one bit of
-// each.
+// For a sieve, each 512 packed rows of a cell form a block, whose last may be narrower. A plane has one bit
+// of each.
 inline constexpr uint32_t kBlockRows = 512;
 inline constexpr uint32_t kBlockPanels = kBlockRows / kPanelRows;
 inline constexpr uint32_t kPlaneBytes = kBlockRows / 8;
@@ -40,10 +40,10 @@ enum Anchor : uint8_t { kOrigin, kCentre, kAnchors };
 
 struct PackedCell {
   uint64_t first_code = 0;
-  uint32_t first_berth = 0;
+  uint32_t first_packed_row = 0;
   uint32_t first_panel = 0;
-  uint32_t berths = 0;
-  uint32_t originals = 0;  // The berths after so many are all spare.
+  uint32_t packed_rows = 0;
+  uint32_t originals = 0;  // The packed rows after so many are all spare.
   bool filtered = false;   // False if a point is too long for float32; then there are no codes.
   float centre_length = 0;
   float radius = 0;
@@ -54,10 +54,10 @@ struct PackedCell {
   float best_bias = 0;   // The largest kOrigin bias.
   float usual_bias = 0;  // The mean over panels of the largest kOrigin bias.
 
-  uint32_t panels() const { return DivideUp(berths, kPanelRows); }
-  // In each plane of the block that starts at this berth.
+  uint32_t panels() const { return DivideUp(packed_rows, kPanelRows); }
+  // In each plane of the block that starts at this packed row.
   size_t WordsOfBlock(uint32_t first) const {
-    return RoundUp(std::min(berths - first, kBlockRows), kPanelRows) / kWordRows;
+    return RoundUp(std::min(packed_rows - first, kBlockRows), kPanelRows) / kWordRows;
   }
 };
 
@@ -79,13 +79,13 @@ struct PackedSigns {
   }
 
   size_t dims = 0;
-  Array<uint32_t> words;  // By block, dimension, berth. A bit is set where the row is below the centre.
-  Array<float> radii;     // By berth.
-  // The largest of each kWordRows berths. A cell's begin at its first panel.
+  Array<uint32_t> words;  // By block, dimension, packed row. A bit is set where the row is below the centre.
+  Array<float> radii;     // By packed row.
+  // The largest of each kWordRows packed rows. A cell's begin at its first panel.
   Array<float> word_radii;
   std::array<Array<float>, kAnchors> word_biases;
-  Array<uint32_t> berth_of_row;
-  Array<Twin> twins;  // By berth, if the rows have any.
+  Array<uint32_t> packed_row_of_row;
+  Array<Twin> twins;  // By packed row, if the rows have any.
 };
 
 struct PackedBase {
@@ -94,13 +94,13 @@ struct PackedBase {
              Pool& pool);
 
   // Its number.
-  uint32_t CellOfBerth(uint32_t berth) const {
-    return std::ranges::upper_bound(cells, berth, {}, &PackedCell::first_berth) - cells.begin() - 1;
+  uint32_t CellOfPackedRow(uint32_t packed_row) const {
+    return std::ranges::upper_bound(cells, packed_row, {}, &PackedCell::first_packed_row) - cells.begin() - 1;
   }
 
   // In a shard that sieves.
-  const uint8_t* CodeOf(const PackedCell& cell, uint32_t berth) const {
-    return &codes[cell.first_code + size_t{berth - cell.first_berth} * groups * kGroupBytes];
+  const uint8_t* CodeOf(const PackedCell& cell, uint32_t packed_row) const {
+    return &codes[cell.first_code + size_t{packed_row - cell.first_packed_row} * groups * kGroupBytes];
   }
 
   // The peak, given at most `cells` cells.
@@ -123,7 +123,7 @@ struct PackedBase {
   std::vector<PanelMaxima> prefix_residuals;  // By prefix.
   std::vector<PanelMaxima> prefix_tails;
 
-  Array<uint32_t> row_of_berth;  // The first of its copies in row order.
+  Array<uint32_t> row_of_packed;  // The first of its copies in row order.
   std::array<Array<float>, kAnchors> biases;
   Array<int32_t> code_squares;  // The squared length of each code, if anything is screened.
   Array<uint32_t> next_copy;    // By row: the next in row order with the same values and cell, or kNoCopy.

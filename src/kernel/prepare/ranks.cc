@@ -171,21 +171,21 @@ Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, std::span<const
              const PackedBase& packed, Pool& pool)
     : with_copies(packed.scales.size()), values_(columns.size()) {
   if (columns.empty()) return;
-  of_rows.lists = of_sample.lists = of_berths.lists = lists;
+  of_rows.lists = of_sample.lists = of_packed_rows.lists = lists;
   pool.ParallelFor(columns.size(), [&](size_t column) {
     const std::span<const uint32_t> ranks = columns[column];
     std::vector<uint32_t>& values = values_[column];
-    values.resize(kSampled + packed.row_of_berth.size() + kPanelRows);
+    values.resize(kSampled + packed.row_of_packed.size() + kPanelRows);
     for (size_t i = 0; i < kSampled; ++i) values[i] = ranks[Hash(i) % ranks.size()];
   });
   pool.ParallelFor(packed.cells.size(), [&](size_t number) {
     const PackedCell& cell = packed.cells[number];
-    for (uint32_t berth = 0; berth < cell.berths; ++berth) {
-      const uint32_t row = packed.row_of_berth[cell.first_berth + berth];
+    for (uint32_t packed_row = 0; packed_row < cell.packed_rows; ++packed_row) {
+      const uint32_t row = packed.row_of_packed[cell.first_packed_row + packed_row];
       for (size_t column = 0; column < columns.size(); ++column)
-        values_[column][kSampled + cell.first_berth + berth] = columns[column][row];
+        values_[column][kSampled + cell.first_packed_row + packed_row] = columns[column][row];
       if (packed.next_copy[row] != kNoCopy)
-        with_copies[cell.first_panel + berth / kPanelRows] |= uint64_t{1} << berth % kPanelRows;
+        with_copies[cell.first_panel + packed_row / kPanelRows] |= uint64_t{1} << packed_row % kPanelRows;
     }
   });
   for (size_t row = 0; row < packed.next_copy.size(); ++row) {
@@ -196,7 +196,7 @@ Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, std::span<const
   for (size_t column = 0; column < columns.size(); ++column) {
     of_rows.columns.push_back(columns[column].data());
     of_sample.columns.push_back(values_[column].data());
-    of_berths.columns.push_back(values_[column].data() + kSampled);
+    of_packed_rows.columns.push_back(values_[column].data() + kSampled);
   }
 }
 

@@ -21,7 +21,7 @@ uint64_t BitsWhere(uint64_t bits, const auto& passes) {
   return passed;
 }
 
-// A view of some columns of ranks. A place is a row, a berth or one of a sample.
+// A view of some columns of ranks. A place is a row, a packed row or one of a sample.
 struct RankColumns {
   bool Passes(const PairTest& test, const RankRange* ranges, uint32_t place) const {
     return test.kind == PairTest::kRank ? ranges[test.range].Has(columns[test.column][place])
@@ -55,9 +55,9 @@ class Ranks {
         const PackedBase& packed, Pool& pool);
 
   RankColumns of_rows;
-  RankColumns of_berths;              // Each has the ranks of its first row.
+  RankColumns of_packed_rows;         // Each has the ranks of its first row.
   RankColumns of_sample;              // Of random rows.
-  std::vector<uint64_t> with_copies;  // By panel: the berths that have several rows.
+  std::vector<uint64_t> with_copies;  // By panel: the packed rows that have several rows.
   std::vector<bool> has_copies;       // By row, to stay in the cache. Empty if none has.
 
  private:

@@ -11,7 +11,7 @@ RowGroups::RowGroups(std::span<const uint32_t> group_of_row, const PackedBase& p
   for (size_t row = 0; row < members_.size(); ++row) members_[row] = {group_of_row[row], kNoCopy};
   pool.ParallelFor(packed.cells.size(), [&](size_t number) {
     const PackedCell& cell = packed.cells[number];
-    for (uint32_t last : packed.row_of_berth.Span(cell.first_berth, cell.berths)) {
+    for (uint32_t last : packed.row_of_packed.Span(cell.first_packed_row, cell.packed_rows)) {
       if (packed.next_copy[last] == kNoCopy) continue;
       std::unordered_set<uint32_t> met{group_of_row[last]};
       for (uint32_t row = last; row != kNoCopy; row = packed.next_copy[row]) {

@@ -43,7 +43,7 @@ Supports::Supports(const Vectors& base, Metric metric, size_t cells, Pool& pool)
   base.ForEachSlice(kGrain, pool, [&](const Matrix& slice, uint32_t first) {
     for (size_t row = 0; row < slice.rows; ++row) by_row_[first + row] = SupportOf(slice.Slice(row, 1));
   });
-  by_berth_ = Array<Support>(base.rows());
+  by_packed_row_ = Array<Support>(base.rows());
   found_ = std::vector<std::once_flag>(cells);
 }
 
@@ -53,9 +53,9 @@ Support Supports::OfQuery(const Matrix& query) const {
   return kFairShare * outside >= std::ssize(sample_) ? support : kFullSupport;
 }
 
-std::span<const Support> Supports::OfCell(uint32_t cell, uint32_t first_berth,
+std::span<const Support> Supports::OfCell(uint32_t cell, uint32_t first_packed_row,
                                           std::span<const uint32_t> rows) const {
-  const std::span<Support> supports = by_berth_.Span(first_berth, rows.size());
+  const std::span<Support> supports = by_packed_row_.Span(first_packed_row, rows.size());
   std::call_once(found_[cell], [&] {
     std::ranges::transform(rows, supports.begin(), [&](uint32_t row) { return by_row_[row]; });
   });

@@ -34,13 +34,14 @@ class Supports {
   Support OfQuery(const Matrix& query) const;
 
   Support OfRow(uint32_t row) const { return by_row_[row]; }
-  // Those of the rows in a cell's berths, found on first use.
-  std::span<const Support> OfCell(uint32_t cell, uint32_t first_berth, std::span<const uint32_t> rows) const;
+  // Those of the rows in a cell's packed rows, found on first use.
+  std::span<const Support> OfCell(uint32_t cell, uint32_t first_packed_row,
+                                  std::span<const uint32_t> rows) const;
 
  private:
   std::vector<Support> sample_;
   Array<Support> by_row_;
-  Array<Support> by_berth_;
+  Array<Support> by_packed_row_;
   mutable std::vector<std::once_flag> found_;  // By cell.
 };
 

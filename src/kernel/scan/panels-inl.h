@@ -32,7 +32,7 @@ struct Visit {
 };
 
 // Some of a cell's panels.
-struct PanelRun {
+struct PanelRange {
   const PackedCell* cell;
   uint32_t first;
   uint32_t panels;
@@ -59,21 +59,23 @@ class PanelScanner {
   }
 
   // Must precede the run's visits. The codes of a shard that sieves are put in panels here.
-  void Enter(const PanelRun& run) {
+  void Enter(const PanelRange& run) {
     if (transposed_.size() == 0) return;
     const size_t stride = queries_.stride;
     uint32_t places[kLanes];
     for (size_t i = 0; i < kLanes; ++i) places[i] = i * stride;
-    const size_t berths = std::min(run.panels * kPanelRows, run.cell->berths - run.first * kPanelRows);
-    for (size_t berth = 0; berth < berths; berth += kLanes) {
-      ToPanel(&packed_.codes[run.cell->first_code + (run.first * kPanelRows + berth) * stride], places, 0,
-              stride, 0,
-              &transposed_[berth / kPanelRows * kPanelRows * stride + berth % kPanelRows * kGroupBytes]);
+    const size_t packed_rows =
+        std::min(run.panels * kPanelRows, run.cell->packed_rows - run.first * kPanelRows);
+    for (size_t packed_row = 0; packed_row < packed_rows; packed_row += kLanes) {
+      ToPanel(&packed_.codes[run.cell->first_code + (run.first * kPanelRows + packed_row) * stride], places,
+              0, stride, 0,
+              &transposed_[packed_row / kPanelRows * kPanelRows * stride +
+                           packed_row % kPanelRows * kGroupBytes]);
     }
   }
 
   // Multiplies every dimension, and offers the rows whose upper bound reaches the floor.
-  void Scan(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
+  void Scan(const PanelRange& run, const Visit* visits, std::span<const uint16_t> indices) {
     if constexpr (kMayUseMatrix) {
       while (matrix_bytes_ > 0 && indices.size() > MatrixTile::kCodes + kTileQueries) {
         const size_t count = std::min(kMostQueries, indices.size());
@@ -101,7 +103,7 @@ class PanelScanner {
 
   // Multiplies a prefix, and scans each panel only for the queries that it could not rule out.
   // The indices come in order of prefix.
-  void Screen(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
+  void Screen(const PanelRange& run, const Visit* visits, std::span<const uint16_t> indices) {
     std::fill_n(suspect_counts_, run.panels, 0);
     while (!indices.empty()) {
       const bool on_matrix = matrix_bytes_ > 0 && indices.size() > kTileQueries &&
@@ -137,7 +139,7 @@ class PanelScanner {
   };
 
   // Sets, for each panel, a sum that a row must exceed to reach the floor.
-  HWY_INLINE void SetThresholds(const PanelRun& run, const Visit& visit, const Allowance& allowance,
+  HWY_INLINE void SetThresholds(const PanelRange& run, const Visit& visit, const Allowance& allowance,
                                 int32_t* thresholds) const {
     const Floats d;
     const Ints di;
@@ -159,26 +161,27 @@ class PanelScanner {
     }
   }
 
-  HWY_INLINE void SetFullThresholds(const PanelRun& run, const Visit& visit, int32_t* thresholds) const {
+  HWY_INLINE void SetFullThresholds(const PanelRange& run, const Visit& visit, int32_t* thresholds) const {
     SetThresholds(run, visit, {visit.code->residual, 0, visit.code->offset, packed_.residuals, packed_.radii},
                   thresholds);
   }
 
-  // From a berth on, in one of the run's panels.
-  HWY_INLINE TileRows RowsOf(const PanelRun& run, size_t panel, size_t berth, size_t groups) const {
+  // From a packed row on, in one of the run's panels.
+  HWY_INLINE TileRows RowsOf(const PanelRange& run, size_t panel, size_t packed_row, size_t groups) const {
     const size_t panel_bytes = size_t{kPanelRows} * packed_.groups * kGroupBytes;
     if (transposed_.size() > 0)
-      return {&transposed_[panel * panel_bytes + berth * kGroupBytes], kPanelRows, groups};
-    return {&packed_.codes[run.cell->first_code + (run.first + panel) * panel_bytes + berth * kGroupBytes],
-            WidthOf(*run.cell, run.first + panel), groups};
+      return {&transposed_[panel * panel_bytes + packed_row * kGroupBytes], kPanelRows, groups};
+    return {
+        &packed_.codes[run.cell->first_code + (run.first + panel) * panel_bytes + packed_row * kGroupBytes],
+        WidthOf(*run.cell, run.first + panel), groups};
   }
 
   static HWY_INLINE size_t WidthOf(const PackedCell& cell, size_t panel) {
-    return std::min<size_t>(kPanelRows, cell.berths - panel * kPanelRows);
+    return std::min<size_t>(kPanelRows, cell.packed_rows - panel * kPanelRows);
   }
 
   template <size_t kQueries>
-  HWY_NOINLINE void ScreenTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
+  HWY_NOINLINE void ScreenTile(const PanelRange& run, const Visit* visits, const uint16_t* indices,
                                size_t count) {
     const size_t prefix = visits[indices[count - 1]].prefix;
     const int8_t* codes[kQueries];
@@ -203,9 +206,10 @@ class PanelScanner {
                          [&](size_t q, const auto& /*sums*/) { suspect[q] = true; });
       } else {
         const size_t width = WidthOf(*run.cell, run.first + panel);
-        for (size_t berth = 0; berth == 0 || (kTileRows < kPanelRows && berth < width); berth += kTileRows) {
+        for (size_t packed_row = 0; packed_row == 0 || (kTileRows < kPanelRows && packed_row < width);
+             packed_row += kTileRows) {
           const RegisterTile<kQueries, kTileVectors, Form> tile(codes, queries_.stride,
-                                                                RowsOf(run, panel, berth, groups));
+                                                                RowsOf(run, panel, packed_row, groups));
 #pragma unroll
           for (size_t q = 0; q < kQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
         }
@@ -222,7 +226,7 @@ class PanelScanner {
   }
 
   template <size_t kQueries>
-  HWY_NOINLINE void ScanTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
+  HWY_NOINLINE void ScanTile(const PanelRange& run, const Visit* visits, const uint16_t* indices,
                              size_t count) {
     const int8_t* codes[kQueries];
     for (size_t q = 0; q < kQueries; ++q) {
@@ -232,7 +236,7 @@ class PanelScanner {
       if (q < count) {
         if (run.panels > 1) top_k_.PrefetchForOffer(tile_visits_[q]->query);
         SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
-        if (top_k_.gate().closes_berths())
+        if (top_k_.gate().closes_packed_rows())
           top_k_.gate().MarkOpen(tile_visits_[q]->query, *run.cell, run.first, {open_[q], run.panels});
       } else {
         std::fill_n(thresholds_[q], run.panels, INT32_MAX);
@@ -248,11 +252,12 @@ class PanelScanner {
           any = true;
         });
       } else {
-        size_t berth = 0;
-        for (; berth + kTileRows / 2 < width; berth += kTileRows) {
-          any |= Multiply<kQueries, kTileVectors>(run, panel, berth, width, codes);
+        size_t packed_row = 0;
+        for (; packed_row + kTileRows / 2 < width; packed_row += kTileRows) {
+          any |= Multiply<kQueries, kTileVectors>(run, panel, packed_row, width, codes);
         }
-        if (berth < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, berth, width, codes);
+        if (packed_row < width)
+          any |= Multiply<kQueries, kTileVectors / 2>(run, panel, packed_row, width, codes);
       }
       for (size_t q = 0; any && q < count; ++q) {
         if (found_[q].size < found_for_floor_) continue;
@@ -268,16 +273,16 @@ class PanelScanner {
 
   // Returns whether the integer test let any query through.
   template <size_t kQueries, size_t kVectors>
-  HWY_INLINE bool Multiply(const PanelRun& run, size_t panel, size_t berth, size_t width,
+  HWY_INLINE bool Multiply(const PanelRange& run, size_t panel, size_t packed_row, size_t width,
                            const int8_t* const* codes) {
     const RegisterTile<kQueries, kVectors, Form> tile(codes, queries_.stride,
-                                                      RowsOf(run, panel, berth, packed_.groups));
+                                                      RowsOf(run, panel, packed_row, packed_.groups));
     bool any = false;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       if (HWY_LIKELY(!tile.AnyAbove(q, thresholds_[q][panel]))) continue;
-      const uint64_t open = (open_[q][panel] & UINT64_MAX >> (kPanelRows - width)) >> berth;
-      Bound(*run.cell, run.first + panel, berth, open, tile.sums[q], *tile_visits_[q], found_[q]);
+      const uint64_t open = (open_[q][panel] & UINT64_MAX >> (kPanelRows - width)) >> packed_row;
+      Bound(*run.cell, run.first + panel, packed_row, open, tile.sums[q], *tile_visits_[q], found_[q]);
       any = true;
     }
     return any;
@@ -285,7 +290,7 @@ class PanelScanner {
 
   // Multiplies a whole panel over so many bytes, and calls take(q, sums) for each query that passes.
   template <size_t kQueries>
-  HWY_INLINE void MultiplyOnMatrix(const PanelRun& run, size_t panel, size_t bytes,
+  HWY_INLINE void MultiplyOnMatrix(const PanelRange& run, size_t panel, size_t bytes,
                                    const int8_t* (&codes)[kQueries], const auto& take) {
     if (panel == 0) matrix_.ForgetCodes(bytes);
     matrix_.ForgetPanel();
@@ -308,23 +313,23 @@ class PanelScanner {
     }
   }
 
-  // Bounds each open berth's value, now with its own bias, and appends those that may reach the floor.
+  // Bounds each open packed row's value, now with its own bias, and appends those that may reach the floor.
   template <size_t kVectors>
-  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t berth, uint64_t open,
+  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t packed_row, uint64_t open,
                         const IntVector (&sums)[kVectors], const Visit& visit, Estimates& found) const {
     const Floats d;
     const hn::RebindToUnsigned<Floats> du;
     const QueryCode& code = *visit.code;
     const size_t number = cell.first_panel + panel;
-    const size_t first_berth = cell.first_berth + panel * kPanelRows + berth;
+    const size_t first_packed_row = cell.first_packed_row + panel * kPanelRows + packed_row;
     const float error = code.reach * packed_.residuals[number] + code.residual * packed_.radii[number];
     const auto unit = hn::Set(d, code.scale * packed_.scales[number]);
     const auto shift = hn::Set(d, visit.centre_value + visit.slack + error);
     const auto gap = hn::Set(d, (1 + top_k_.error_share()) * error + 2 * visit.slack);
     const auto floor = hn::Set(d, top_k_[visit.query].Floor());
     const auto offset = hn::Set(Ints(), code.offset);
-    const float* biases = &packed_.biases[visit.anchor][first_berth];
-    const uint32_t* rows = &packed_.row_of_berth[first_berth];
+    const float* biases = &packed_.biases[visit.anchor][first_packed_row];
+    const uint32_t* rows = &packed_.row_of_packed[first_packed_row];
     Estimates list = found;
 #pragma unroll
     for (size_t v = 0; v < kVectors; ++v) {
@@ -374,7 +379,7 @@ class PanelScanner {
   Array<uint16_t> suspects_;
   uint32_t suspect_counts_[kMostRunPanels];
 
-  Array<uint8_t> transposed_;  // The current run's codes, if the shard has them by berth.
+  Array<uint8_t> transposed_;  // The current run's codes, if the shard has them by packed row.
   const size_t matrix_bytes_;  // Of a code, or 0 if the matrix unit is not used.
   MatrixTile matrix_;
 };

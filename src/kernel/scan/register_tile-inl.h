@@ -97,7 +97,7 @@ HWY_INLINE IntVector BroadcastGroup(const int8_t* codes, size_t group) {
 // Where a tile's rows lie in a panel, and how much of them to multiply.
 struct TileRows {
   const uint8_t* codes;
-  size_t width;  // Of the panel, in berths.
+  size_t width;  // Of the panel, in packed rows.
   size_t groups;
 };
 

@@ -67,10 +67,10 @@ class CellScanner final : public Scanner {
     const PackedCell& cell = packed.cells[task.cells.begin];
     for (size_t i = 0; i < std::min(kAhead, task.queries.size()); ++i) PrefetchQuery(task, i);
     Prefetch(&packed.centres[task.cells.begin * stride_], stride_ * sizeof(float));
-    Prefetch(&packed.codes[cell.first_code], size_t{cell.berths} * packed.groups * kGroupBytes);
-    const size_t first_panel_bytes = std::min(cell.berths, kPanelRows) * sizeof(float);
-    Prefetch(&packed.biases[kOrigin][cell.first_berth], first_panel_bytes);
-    Prefetch(&packed.row_of_berth[cell.first_berth], first_panel_bytes);
+    Prefetch(&packed.codes[cell.first_code], size_t{cell.packed_rows} * packed.groups * kGroupBytes);
+    const size_t first_panel_bytes = std::min(cell.packed_rows, kPanelRows) * sizeof(float);
+    Prefetch(&packed.biases[kOrigin][cell.first_packed_row], first_panel_bytes);
+    Prefetch(&packed.row_of_packed[cell.first_packed_row], first_panel_bytes);
   }
 
   void PrefetchQuery(const ScanTask& task, size_t index) const {
@@ -91,7 +91,8 @@ class CellScanner final : public Scanner {
     if (HWY_LIKELY(kind == QueryFacts::Kind::kFiltered && cell.filtered)) {
       AddVisit(query, number, centre_term);
     } else {
-      collector_.OfferUnfiltered(query, shard_.packed.row_of_berth.Span(cell.first_berth, cell.berths));
+      collector_.OfferUnfiltered(query,
+                                 shard_.packed.row_of_packed.Span(cell.first_packed_row, cell.packed_rows));
     }
   }
 
@@ -106,7 +107,7 @@ class CellScanner final : public Scanner {
                    centre_term != nullptr ? *centre_term : CentreTerm(shard_.space, query, point, centre));
     const float needed = top_k_[index].Floor() - approach.centre_value - approach.slacks[kOrigin];
     if (shard_.prune && IsOutOfReach(query, cell, needed)) return;
-    if (HWY_UNLIKELY(top_k_[index].has_few_rows) && MeetOpenBerths(index, cell)) return;
+    if (HWY_UNLIKELY(top_k_[index].has_few_rows) && MeetOpenPackedRows(index, cell)) return;
 
     Visit& visit = visits_[visit_count_];
     visit = {&query.code,
@@ -126,11 +127,11 @@ class CellScanner final : public Scanner {
   }
 
   // Scores the rows that the query may have, unless a scan would be quicker.
-  HWY_NOINLINE bool MeetOpenBerths(uint32_t query, const PackedCell& cell) {
+  HWY_NOINLINE bool MeetOpenPackedRows(uint32_t query, const PackedCell& cell) {
     uint64_t open[kMostRunPanels];
     const size_t count = top_k_.gate().MarkOpen(query, cell, 0, {open, cell.panels()});
     if (count == 0) return true;
-    if (count * kPairsPerRescoring > cell.berths || !shard_.base.is_in_memory()) return false;
+    if (count * kPairsPerRescoring > cell.packed_rows || !shard_.base.is_in_memory()) return false;
     uint32_t rows[kMostCellRows / kPairsPerRescoring];
     collector_.OfferUnfiltered(query,
                                {rows, top_k_.gate().ListAllowed(query, cell, {open, cell.panels()}, rows)});
@@ -162,7 +163,7 @@ class CellScanner final : public Scanner {
     const uint32_t runs = DivideUp(panels, run_panels_);
     for (uint32_t i = 0; i < runs; ++i) {
       const uint32_t first = panels * i / runs;
-      const PanelRun run{&cell, first, panels * (i + 1) / runs - first};
+      const PanelRange run{&cell, first, panels * (i + 1) / runs - first};
       panels_.Enter(run);
       panels_.Scan(run, visits_, order.subspan(screened));
       if (screened > 0) panels_.Screen(run, visits_, order.first(screened));

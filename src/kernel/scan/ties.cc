@@ -17,14 +17,15 @@ bool Ties::MeetAtZero(uint32_t query, uint32_t number) {
   const float floor = top_k_[query].Floor();
   if (floor > top_k_.ValueOf(query, 0)) return false;
   const PackedCell& cell = shard_.packed.cells[number];
-  const std::span<const uint32_t> rows = shard_.packed.row_of_berth.Span(cell.first_berth, cell.berths);
-  const std::span<const Support> supports = shard_.supports.OfCell(number, cell.first_berth, rows);
+  const std::span<const uint32_t> rows =
+      shard_.packed.row_of_packed.Span(cell.first_packed_row, cell.packed_rows);
+  const std::span<const Support> supports = shard_.supports.OfCell(number, cell.first_packed_row, rows);
   const Support support = top_k_.SupportOfQuery(query);
   overlapping_.resize(rows.size());
   size_t count = 0;
-  for (size_t berth = 0; berth < rows.size(); ++berth) {
-    overlapping_[count] = rows[berth];
-    count += (supports[berth] & support) != 0;
+  for (size_t packed_row = 0; packed_row < rows.size(); ++packed_row) {
+    overlapping_[count] = rows[packed_row];
+    count += (supports[packed_row] & support) != 0;
   }
   // Before there is a floor, the filter may yet find one above zero.
   if (16 * count > (floor == kNoFloor ? 1 : 15) * rows.size()) return false;

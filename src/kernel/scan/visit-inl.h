@@ -112,7 +112,7 @@ HWY_INLINE VisitCost CostOfVisit(const TopKState& top_k, uint32_t index, uint32_
                             ? prefixes.size()
                             : ChoosePrefix(queries.prefixes[index], shard.packed.cell_prefixes[number],
                                            prefixes.size(), needed - cell.usual_bias);
-  const auto rows = static_cast<float>(cell.berths);
+  const auto rows = static_cast<float>(cell.packed_rows);
   const float nearness = approach.squared_distance / (query.length * query.length);
   const float centred = prefixes.size() > 1 ? dims * std::clamp(nearness, 0.65F, 1.0F) : dims;
   if (prefix == prefixes.size()) return {centred, 2 * planning + (dims + 4) * rows};

@@ -103,13 +103,13 @@ struct Bearing {
     const auto stretch = static_cast<float>(space.RowOverQuery(queries.facts[index].squares));
     const float length = queries.facts[index].length;
     // Under dot, the row's point is rounded on its own, and so a sign this close to changing may differ.
-    const float doubt = 3 * space.Drift(stretch * length);
+    const float leeway = 3 * space.Drift(stretch * length);
     uint32_t differing = 0;
     for (size_t i = 0; i < end_of_picks; ++i) {
       const size_t dim = picks[i] / kPlaneBytes;
       if (dim >= dims) continue;
       const float side = i / kHalfStep % 2 == 0 ? 1 : -1;
-      const bool agrees = side * (stretch * point[dim] - centre[dim]) > doubt;
+      const bool agrees = side * (stretch * point[dim] - centre[dim]) > leeway;
       differing += agrees ? 0 : i < first_twice ? 1 : 2;
     }
     few = std::max(few, static_cast<float>(differing));

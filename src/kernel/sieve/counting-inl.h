@@ -176,7 +176,7 @@ HWY_INLINE WordVector CountBeyond(const char* planes, const uint16_t* picks, hn:
 // The signs of up to kBlockRows rows, where they stay in the first-level cache.
 class SignBlock {
  public:
-  // `first` is a berth within the cell, at the start of a block.
+  // `first` is a packed row within the cell, at the start of a block.
   HWY_INLINE void Take(const PackedSigns& signs, const PackedCell& cell, uint32_t first) {
     const size_t width = cell.WordsOfBlock(first);
     const uint32_t* from = signs.OfBlock(cell, first);

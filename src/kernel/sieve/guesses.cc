@@ -19,8 +19,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
               float* offset, int8_t* values) {
   const PackedBase& packed = shard.packed;
   if (!queries.facts[query].sievable) return {kNoCap};
-  const uint32_t berth = packed.signs.berth_of_row[row];
-  const uint32_t number = packed.CellOfBerth(berth);
+  const uint32_t packed_row = packed.signs.packed_row_of_row[row];
+  const uint32_t number = packed.CellOfPackedRow(packed_row);
   const PackedCell* cell = &packed.cells[number];
   uint16_t picks[Picking(/*is_near=*/true, kMostSignedDims).picks];
   Bearing bearing;
@@ -28,8 +28,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
                CentreTerm(shard.space, queries.facts[query], queries.point(query),
                           &packed.centres[number * queries.stride]),
                offset, values, picks);
-  const uint32_t within = (berth - cell->first_berth) % kBlockRows;
-  const uint32_t first = berth - cell->first_berth - within;
+  const uint32_t within = (packed_row - cell->first_packed_row) % kBlockRows;
+  const uint32_t first = packed_row - cell->first_packed_row - within;
   const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
   float differing = 0;
   for (size_t i = 0; i < bearing.end_of_picks; ++i) {
@@ -39,8 +39,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
       differing += i < bearing.first_twice ? 1 : 2;
   }
   const auto level_at = [&](float margin) HWY_ATTR {
-    const float cap =
-        bearing.CapOf(margin, packed.biases[bearing.anchor][berth], packed.signs.radii[berth], differing);
+    const float cap = bearing.CapOf(margin, packed.biases[bearing.anchor][packed_row],
+                                    packed.signs.radii[packed_row], differing);
     return shard.space.LevelAt(cap, queries.facts[query].squares);
   };
   const double estimate = level_at(0);

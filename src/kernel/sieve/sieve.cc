@@ -131,7 +131,7 @@ class Sieve final : public Scanner {
     cell_ = &packed_.cells[number];
     const size_t visits = batch_.queries.size();
     size_t within_reach = 0;
-    for (uint32_t first = 0; first < cell_->berths; first += kBlockRows) {
+    for (uint32_t first = 0; first < cell_->packed_rows; first += kBlockRows) {
       if (first > 0 && within_reach == 0) return;
       if (first > 0) TakeBlock(number, first, within_reach);
       for (size_t begin = 0; begin < visits; begin += kGroupQueries) {
@@ -170,10 +170,10 @@ class Sieve final : public Scanner {
     words_ = cell_->WordsOfBlock(first);
     sifter_.Take(packed_, *cell_, first);
     if (has_met_twins_)
-      PrefetchFar(&packed_.signs.twins[cell_->first_berth + first], words_ * kWordRows * sizeof(Twin));
+      PrefetchFar(&packed_.signs.twins[cell_->first_packed_row + first], words_ * kWordRows * sizeof(Twin));
     has_whole_block_ = std::exchange(fetches_whole_block_, false);
     fetched_.fill(has_whole_block_ ? UINT64_MAX : 0);
-    if (first + kBlockRows < cell_->berths) {
+    if (first + kBlockRows < cell_->packed_rows) {
       ExpectBlock(*cell_, first + kBlockRows, visits, visits);
     } else if (number + 1 < batch_.cells.end) {
       ExpectBlock(cell_[1], 0, visits, visits);
@@ -186,11 +186,11 @@ class Sieve final : public Scanner {
   // rows, that takes in all its codes.
   HWY_INLINE void ExpectBlock(const PackedCell& cell, uint32_t first, size_t visits, size_t steps) {
     const PackedSigns& signs = packed_.signs;
-    const size_t rows = std::min(kBlockRows, cell.berths - first);
+    const size_t rows = std::min(kBlockRows, cell.packed_rows - first);
     errands_.next_signs.Set(signs.OfBlock(cell, first),
                             cell.WordsOfBlock(first) * signs.dims * sizeof(uint32_t), steps);
     fetches_whole_block_ = cell.filtered && 2 * visits * recent_suspects_ > recent_rows_;
-    errands_.next_codes.Set(packed_.CodeOf(cell, cell.first_berth + first),
+    errands_.next_codes.Set(packed_.CodeOf(cell, cell.first_packed_row + first),
                             fetches_whole_block_ ? rows * stride_ : 0, steps);
     recent_suspects_ -= recent_suspects_ / 4;
     recent_rows_ += steps * words_ * kWordRows - recent_rows_ / 4;
@@ -215,7 +215,7 @@ class Sieve final : public Scanner {
     sifter_.Sift(group.data(), reaching, suspects_, counted_->are_kept ? counted_->of_visit : nullptr,
                  errands_);
     auto [busy, crowded] = sifter_.Survey({suspects_, group.size()});
-    if (top_k_.gate().closes_berths())
+    if (top_k_.gate().closes_packed_rows())
       ForEach(busy, [&](size_t q) { KeepOpen(group[q].query, suspects_[q]); });
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
     ForEach(crowded &= may_leap,
@@ -245,7 +245,7 @@ class Sieve final : public Scanner {
   // what it needs arrives from memory while another group is counted.
   HWY_NOINLINE void Decide(std::span<Visit> group, VisitSet busy) {
     Offer();
-    const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_berth + first_);
+    const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_packed_row + first_);
     if (busy == 0) return;
     pairs_.List({suspects_, group.size()});
     if (has_met_twins_) {
@@ -275,7 +275,7 @@ class Sieve final : public Scanner {
   HWY_NOINLINE PanelsOfBits DropMetTwins(std::span<Visit> group) {
     const uint32_t* earlier[kGroupQueries];
     for (size_t q = 0; q < group.size(); ++q) earlier[q] = earlier_[&group[q] - visits_].lists;
-    const Twin* twins = &packed_.signs.twins[cell_->first_berth + first_];
+    const Twin* twins = &packed_.signs.twins[cell_->first_packed_row + first_];
     return pairs_.Keep([&](size_t q, size_t row) HWY_ATTR {
       const Words d;
       auto is_met = hn::MaskFalse(d);
@@ -300,18 +300,18 @@ class Sieve final : public Scanner {
   }
 
   HWY_INLINE bool Spills() const { return packed_.signs.twins.size() > 0; }
-  HWY_INLINE size_t BerthOf(Promising hit) const {
-    return cell_->first_berth + first_ + hit.pair % kBlockRows;
+  HWY_INLINE size_t PackedRowOf(Promising hit) const {
+    return cell_->first_packed_row + first_ + hit.pair % kBlockRows;
   }
   HWY_INLINE uint32_t QueryOf(Promising hit) const { return offering_[hit.pair / kBlockRows].query; }
 
   HWY_NOINLINE void ExpectOffer() const {
     uint32_t query = UINT32_MAX;
     for (const Promising hit : promising_) {
-      const size_t berth = BerthOf(hit);
-      __builtin_prefetch(&packed_.row_of_berth[berth]);
-      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows].bearing.anchor][berth]);
-      __builtin_prefetch(&packed_.signs.radii[berth]);
+      const size_t packed_row = PackedRowOf(hit);
+      __builtin_prefetch(&packed_.row_of_packed[packed_row]);
+      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows].bearing.anchor][packed_row]);
+      __builtin_prefetch(&packed_.signs.radii[packed_row]);
       if (std::exchange(query, QueryOf(hit)) != QueryOf(hit)) top_k_.PrefetchWaiting(query);
     }
   }
@@ -341,9 +341,9 @@ class Sieve final : public Scanner {
   // Appends the hit if it may reach the floor. A visit has too few for vectors to pay.
   HWY_INLINE void Estimate(const Visit& visit, const Counts& counts, Promising hit, Estimates& found) const {
     const size_t row = hit.pair % kBlockRows;
-    const size_t berth = BerthOf(hit);
-    const float bias = packed_.biases[visit.bearing.anchor][berth];
-    const float cap = visit.bearing.CapOf(margin_, bias, packed_.signs.radii[berth], counts.Of(row));
+    const size_t packed_row = PackedRowOf(hit);
+    const float bias = packed_.biases[visit.bearing.anchor][packed_row];
+    const float cap = visit.bearing.CapOf(margin_, bias, packed_.signs.radii[packed_row], counts.Of(row));
     float low = kNoFloor;
     float upper = kNoCap;
     if (cell_->filtered) {
@@ -355,12 +355,12 @@ class Sieve final : public Scanner {
       upper = std::min(upper, cap + visit.slack);
     }
     if (visit.probes_much_earlier &&
-        top_k_.ProbesEarlier(visit.query, packed_.signs.twins[berth].list, list_))
+        top_k_.ProbesEarlier(visit.query, packed_.signs.twins[packed_row].list, list_))
       return;
     found.lows[found.size] = low;
     found.uppers[found.size] = upper;
     found.caps[found.size] = cap;
-    found.rows[found.size] = packed_.row_of_berth[berth];
+    found.rows[found.size] = packed_.row_of_packed[packed_row];
     found.size += upper >= visit.floor;
   }
 

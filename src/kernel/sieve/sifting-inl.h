@@ -115,13 +115,13 @@ class Sifter {
   // `first` is as in SignBlock::Take.
   HWY_INLINE void Take(const PackedBase& packed, const PackedCell& cell, uint32_t first) {
     signs_.Take(packed.signs, cell, first);
-    words_ = DivideUp(std::min(cell.berths - first, kBlockRows), kWordRows);
+    words_ = DivideUp(std::min(cell.packed_rows - first, kBlockRows), kWordRows);
     for (size_t word = 0; word < kBlockWords; ++word) {
-      const size_t berth = std::min<size_t>(first + word * kWordRows, cell.berths);
+      const size_t packed_row = std::min<size_t>(first + word * kWordRows, cell.packed_rows);
       const size_t place =
-          cell.first_panel * kPanelWords + std::min<size_t>(berth, cell.berths - 1) / kWordRows;
+          cell.first_panel * kPanelWords + std::min<size_t>(packed_row, cell.packed_rows - 1) / kWordRows;
       const size_t panel = place / kPanelWords;
-      rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.berths - berth)) - 1;
+      rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.packed_rows - packed_row)) - 1;
       radii_[word] = packed.signs.word_radii[place];
       inverse_radii_[word] = 1 / radii_[word];
       residuals_[word] = packed.residuals[panel];

@@ -42,7 +42,7 @@ class Climber {
     }
   }
 
-  // `floors` are by berth of the group, and are raised.
+  // `floors` are by packed row of the group, and are raised.
   HWY_NOINLINE void Climb(const QueryGroup& group, float* floors) {
     group_ = &group;
     floors_ = floors;
@@ -143,12 +143,12 @@ class Climber {
   HWY_INLINE PanelRows UnsortedRows(size_t first, size_t rung) const {
     return {{band_.panels + first * groups_.rungs.back(), std::min<size_t>(kPanelRows, band_.size - first),
              rungs_[rung].groups},
-            start_of_berth_[rung] + first,
+            start_of_packed_row_[rung] + first,
             kUnsortedRows + first};
   }
 
   HWY_INLINE const int8_t* CodeOf(uint32_t query) const {
-    return groups_.code(group_->first_berth + query % kNoQueryBerth);
+    return groups_.code(group_->first_packed_row + query % kNoPackedQuery);
   }
 
   HWY_INLINE void MultiplyOnMatrix(const uint32_t* queries, size_t tile, const PanelRows& rows) {
@@ -159,19 +159,19 @@ class Climber {
 
   static HWY_INLINE size_t List(uint64_t bits, uint32_t query, size_t place, SuspectRows*& next) {
     asm("" : "+r"(bits));  // Keeps the compiler from moving a tile's words back into a vector.
-    *next = {bits, static_cast<uint32_t>((query << kBerthBits) + place)};
+    *next = {bits, static_cast<uint32_t>((query << kPackedRowBits) + place)};
     next += bits != 0;
     return std::popcount(bits);
   }
 
   // Lists the suspects of a tile's queries, and returns their number.
-  static HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_berth,
+  static HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_packed_row,
                                   const MatrixTile::Sums& sums, size_t place, SuspectRows*& next) {
     size_t count = 0;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       const uint32_t query = queries[q];
-      const auto threshold = hn::Set(Ints(), threshold_of_berth[query & kBerthMask]);
+      const auto threshold = hn::Set(Ints(), threshold_of_packed_row[query & kPackedRowMask]);
       IntVector four[4];
       for (size_t v = 0; v < 4; ++v)
         four[v] = hn::Sub(hn::Load(Ints(), sums.of_code[q] + v * kLanes), threshold);
@@ -181,14 +181,14 @@ class Climber {
   }
 
   // The same in registers, among a panel's first `reach` rows.
-  HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_berth, PanelRows rows,
+  HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_packed_row, PanelRows rows,
                            size_t reach, SuspectRows*& next) const {
     const int8_t* codes[kQueries];
     int32_t thresholds[kQueries];
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       codes[q] = CodeOf(queries[q]);
-      thresholds[q] = threshold_of_berth[queries[q] & kBerthMask];
+      thresholds[q] = threshold_of_packed_row[queries[q] & kPackedRowMask];
       __builtin_prefetch(CodeOf(queries[kQueries + q]));
     }
     size_t count = 0;
@@ -220,10 +220,11 @@ class Climber {
   HWY_NOINLINE void Gather(size_t first, size_t rung) {
     matrix_.ForgetPanel();
     const uint32_t* rows = steps_.rows + first;
-    const int32_t* start_of_berth = start_of_berth_[rung];
+    const int32_t* start_of_packed_row = start_of_packed_row_[rung];
     int32_t* HWY_RESTRICT starts = starts_;
 #pragma clang loop vectorize(disable) unroll_count(8)
-    for (size_t row = 0; row < kPanelRows; ++row) starts[row] = start_of_berth[rows[row] & kBerthMask];
+    for (size_t row = 0; row < kPanelRows; ++row)
+      starts[row] = start_of_packed_row[rows[row] & kPackedRowMask];
     if (first + kPanelRows > steps_.row_count)
       std::fill(starts + (steps_.row_count - first), starts + kPanelRows, kNoRow);
 
@@ -231,8 +232,8 @@ class Climber {
     const size_t end_dim = RoundUp(groups_.rungs[rung], kBlockBytes);
     band_.Unpack(groups_.rungs[rung]);
     for (size_t row = 0; row < kPanelRows; row += kLanes) {
-      const auto berths = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kBerthMask));
-      hn::Store(hn::Mul(berths, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
+      const auto packed_rows = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kPackedRowMask));
+      hn::Store(hn::Mul(packed_rows, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
     }
     const uint8_t* codes = band_.code(0);
     for (size_t row = 0; row < kPanelRows; row += kLanes)
@@ -259,19 +260,19 @@ class Climber {
                                     hn::Mul(hn::Sub(hn::Load(d, terms + i), largest), per_unit));
       hn::Store(
           hn::ConvertInRangeTo(Ints(), hn::Clamp(start, hn::Set(d, kLowestStart), hn::Set(d, kHighestStart))),
-          Ints(), start_of_berth_[rung] + i);
+          Ints(), start_of_packed_row_[rung] + i);
     }
-    std::fill_n(start_of_berth_[rung] + band_.size, kPanelRows, kNoRow);
+    std::fill_n(start_of_packed_row_[rung] + band_.size, kPanelRows, kNoRow);
     SetThresholds(rung);
-    thresholds_[rung][kNoQueryBerth] = kNoQuery;
+    thresholds_[rung][kNoPackedQuery] = kNoQuery;
   }
 
   // Sets the sum that a row must reach, for each query.
   HWY_INLINE void SetThresholds(size_t rung) {
     const Floats d;
     const Ints di;
-    const int32_t* tails = &groups_.tails[rung][group_->first_berth];
-    const int32_t* offsets = &groups_.offsets[rung][group_->first_berth];
+    const int32_t* tails = &groups_.tails[rung][group_->first_packed_row];
+    const int32_t* offsets = &groups_.offsets[rung][group_->first_packed_row];
     const float* terms = steps_.query_terms;
     const float* floors = floors_;
     const auto weight = hn::Set(d, query_weights_[rung]);
@@ -313,8 +314,8 @@ class Climber {
   // By rung, for those that any panel has reached.
   size_t ready_rungs_ = 0;
   float query_weights_[kMostRungs];
-  HWY_ALIGN int32_t thresholds_[kMostRungs][kNoQueryBerth + kLanes];
-  HWY_ALIGN int32_t start_of_berth_[kMostRungs][kMostCellRows + kPanelRows];
+  HWY_ALIGN int32_t thresholds_[kMostRungs][kNoPackedQuery + kLanes];
+  HWY_ALIGN int32_t start_of_packed_row_[kMostRungs][kMostCellRows + kPanelRows];
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

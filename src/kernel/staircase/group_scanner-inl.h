@@ -20,8 +20,8 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // A batch is the groups that meet a cell while it is in the cache. All but the last have at most so many
-// berths.
-inline constexpr size_t kBatchBerths = 8192;
+// packed rows.
+inline constexpr size_t kBatchPackedRows = 8192;
 
 // What all cells would cost a group, in the unit of VisitCost.
 struct GroupCost {
@@ -42,12 +42,12 @@ class GroupScanner {
         band_(shard_, groups_.rungs),
         steps_(groups_, Climber<Form>::kQueries),
         climber_(groups_, steps_, band_, top_k_, collector_),
-        most_berths_(std::min(kBatchBerths + kMostGroupQueries, groups_.query_of_berth.size())),
-        floors_(most_berths_),
-        homes_(most_berths_),
-        needs_(most_berths_),
-        query_projections_(kLinesAtOnce * most_berths_),
-        lines_(kLinesAtOnce * std::min(most_berths_ / kPanelRows, groups_.groups.size())),
+        most_packed_rows_(std::min(kBatchPackedRows + kMostGroupQueries, groups_.query_of_packed.size())),
+        floors_(most_packed_rows_),
+        homes_(most_packed_rows_),
+        needs_(most_packed_rows_),
+        query_projections_(kLinesAtOnce * most_packed_rows_),
+        lines_(kLinesAtOnce * std::min(most_packed_rows_ / kPanelRows, groups_.groups.size())),
         line_codes_(lines_.size() * 2 * groups_.stride),
         scratch_(2 * groups_.stride) {
     Require(shard_.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
@@ -79,7 +79,7 @@ class GroupScanner {
         scanner_cost += visit.total * static_cast<float>(group.size) / kSampledQueries;
         scanner_dims += visit.dims / kSampledQueries;
       }
-      cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].berths);
+      cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].packed_rows);
       ForEachStaircase({&cell, 1}, Skip::kNone,
                        [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
     };
@@ -118,27 +118,27 @@ class GroupScanner {
  private:
   enum class Skip { kNone, kNear };
 
-  // A group of the current batch, and its first berth in the batch's arrays.
+  // A group of the current batch, and its first packed row in the batch's arrays.
   struct Entry {
     uint32_t group;
-    size_t berth;
+    size_t packed_row;
     float lowest_floor = -kNoFloor;  // When the batch began.
   };
 
   // Other threads may raise the floors later, which only costs this one some work.
   void Load(std::span<const uint32_t> batch) {
     entries_.clear();
-    size_t berth = 0;
+    size_t packed_row = 0;
     for (const uint32_t group : batch) {
-      Entry& entry = entries_.emplace_back(Entry{group, berth});
+      Entry& entry = entries_.emplace_back(Entry{group, packed_row});
       for (const uint32_t query : groups_.MembersOf(groups_.groups[group])) {
-        floors_[berth] = top_k_[query].Floor();
-        entry.lowest_floor = std::min(entry.lowest_floor, floors_[berth]);
-        homes_[berth++] = home_of_query_[query];
+        floors_[packed_row] = top_k_[query].Floor();
+        entry.lowest_floor = std::min(entry.lowest_floor, floors_[packed_row]);
+        homes_[packed_row++] = home_of_query_[query];
       }
-      for (; berth % kPanelRows != 0; ++berth) {
-        floors_[berth] = -kNoFloor;
-        homes_[berth] = 0;
+      for (; packed_row % kPanelRows != 0; ++packed_row) {
+        floors_[packed_row] = -kNoFloor;
+        homes_[packed_row] = 0;
       }
     }
   }
@@ -160,7 +160,7 @@ class GroupScanner {
     const float per_pair = (0.35F * dims + 0.7F * scanner_dims) / (MatrixPays() ? 2 : 1) + 10;
     const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
-      const bool coarse = steps_.line->IsCoarseFor(floors_[query & kBerthMask]);
+      const bool coarse = steps_.line->IsCoarseFor(floors_[query & kPackedRowMask]);
       cost += 3000 + static_cast<float>(reach) * (coarse ? 4 * dims + 500 : per_pair);
     };
     for (size_t i = 0; i < steps_.query_count; ++i) add(steps_.queries[i], steps_.Reach(i));
@@ -178,7 +178,7 @@ class GroupScanner {
     }
     ForEachStaircase(cells, skip, [&](const Entry& entry, const Band& band) {
       band_.Open(band);
-      climber_.Climb(groups_.groups[entry.group], &floors_[entry.berth]);
+      climber_.Climb(groups_.groups[entry.group], &floors_[entry.packed_row]);
     });
   }
 
@@ -188,7 +188,8 @@ class GroupScanner {
       if (Skips(skip, entry, number)) continue;
       for (const uint32_t query : groups_.MembersOf(groups_.groups[entry.group])) {
         if (home_of_query_[query] == number) continue;
-        collector_.OfferUnfiltered(query, shard_.packed.row_of_berth.Span(cell.first_berth, cell.berths));
+        collector_.OfferUnfiltered(query,
+                                   shard_.packed.row_of_packed.Span(cell.first_packed_row, cell.packed_rows));
       }
     }
   }
@@ -217,7 +218,7 @@ class GroupScanner {
 
   // `place` is that of a band among those that the queries are projected for.
   float* QueryProjections(const Entry& entry, size_t place) const {
-    return &query_projections_[place * most_berths_ + entry.berth];
+    return &query_projections_[place * most_packed_rows_ + entry.packed_row];
   }
 
   void ProjectQueries(size_t index, std::span<const Band> bands) {
@@ -253,14 +254,15 @@ class GroupScanner {
         if (!line.is_needed || Skips(skip, entry, band.cell_number)) continue;
         const QueryGroup& group = groups_.groups[entry.group];
         float* projections = QueryProjections(entry, place);
-        float* needs = &needs_[entry.berth];
-        const float least = SetNeeds(shard_.space, line,
-                                     {group.size, projections, &floors_[entry.berth], &homes_[entry.berth]},
-                                     band.cell_number, needs);
+        float* needs = &needs_[entry.packed_row];
+        const float least =
+            SetNeeds(shard_.space, line,
+                     {group.size, projections, &floors_[entry.packed_row], &homes_[entry.packed_row]},
+                     band.cell_number, needs);
         if (least > line.length * (band.radius + band.residual)) continue;
         entries[count] = &entry;
         meetings[count] = {
-            &group, &line, projections, &floors_[entry.berth], needs, least, row_projections_[count]};
+            &group, &line, projections, &floors_[entry.packed_row], needs, least, row_projections_[count]};
         onto[count] = {&line, row_projections_[count]};
         ++count;
       }
@@ -283,8 +285,8 @@ class GroupScanner {
   Steps steps_;
   Climber<Form> climber_;
 
-  // Of the current batch. All but the entries and lines are by berth.
-  const size_t most_berths_;
+  // Of the current batch. All but the entries and lines are by packed row.
+  const size_t most_packed_rows_;
   std::vector<Entry> entries_;
   Array<float> floors_;
   Array<uint32_t> homes_;

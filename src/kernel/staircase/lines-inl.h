@@ -143,8 +143,8 @@ HWY_INLINE bool AreApart(const Space& space, const Line& line, const QueryGroup&
          line.length * radii;
 }
 
-// Some of a group's arrays, by berth. After the last query, floors are above every value.
-struct GroupBerths {
+// Some of a group's arrays, by packed row. After the last query, floors are above every value.
+struct GroupPackedRows {
   size_t size;
   const float* projections;
   const float* floors;
@@ -153,7 +153,7 @@ struct GroupBerths {
 
 // Writes the projection that a row of a cell must reach for each query, and returns the least. A query needs
 // no row of its home.
-HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupBerths queries, uint32_t cell,
+HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupPackedRows queries, uint32_t cell,
                           float* needs) {
   const Floats d;
   const auto infinity = hn::Set(d, std::numeric_limits<float>::infinity());

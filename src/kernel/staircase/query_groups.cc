@@ -41,7 +41,7 @@ size_t PartitionStrays(const QueryPoints& queries, std::span<uint32_t> members, 
 void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, QueryGroups& out) {
   QueryGroup group = out.groups[number];
   const size_t stride = out.stride;
-  const uint32_t* members = &out.query_of_berth[group.first_berth];
+  const uint32_t* members = &out.query_of_packed[group.first_packed_row];
   float* centre = out.centre(number);
   FindMean(group.size, [&](size_t i) { return queries.point(members[i]); }, stride, centre);
   group.centre_length = Length(Product(centre, centre, stride));
@@ -51,7 +51,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   const Array<float> offset(stride);
   for (size_t i = 0; i < group.size; ++i) {
     const float squares = SquaredDistance(queries.point(members[i]), centre, stride, offset.data());
-    out.biases[group.first_berth + i] =
+    out.biases[group.first_packed_row + i] =
         space.metric() == Metric::kDot ? Product(offset.data(), centre, stride) : -0.5F * squares;
     group.radius = std::max(group.radius, Length(squares));
     group.scale = std::max(group.scale, ScaleFor(space, offset.data(), Length(squares), RowCodes(space)));
@@ -61,7 +61,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   }
   for (size_t i = 0; i < group.size; ++i) {
     Subtract(queries.point(members[i]), centre, stride, offset.data());
-    int8_t* code = out.code(group.first_berth + i);
+    int8_t* code = out.code(group.first_packed_row + i);
     const Rounded rounded =
         Round(space, offset.data(), group.scale, 0, reinterpret_cast<uint8_t*>(code), offset.data());
     std::fill(code + stride, code + RoundUp(stride, kCacheLine), 0);
@@ -71,17 +71,18 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   }
 
   // The last query fills the rest of the last panel.
-  const size_t berths = RoundUp(group.size, kPanelRows);
-  std::fill(&out.biases[group.first_berth + group.size], &out.biases[group.first_berth + berths], 0.0F);
-  for (size_t first = 0; first < berths; first += kLanes) {
+  const size_t packed_rows = RoundUp(group.size, kPanelRows);
+  std::fill(&out.biases[group.first_packed_row + group.size],
+            &out.biases[group.first_packed_row + packed_rows], 0.0F);
+  for (size_t first = 0; first < packed_rows; first += kLanes) {
     uint8_t* column =
         out.panels_of(group) + first / kPanelRows * kPanelRows * stride + first % kPanelRows * kGroupBytes;
     uint32_t places[kLanes];
     for (size_t lane = 0; lane < kLanes; ++lane)
       places[lane] = std::min<size_t>(first + lane, group.size - 1) * out.code_stride;
-    ToPanel(reinterpret_cast<const uint8_t*>(out.code(group.first_berth)), places, 0, stride,
+    ToPanel(reinterpret_cast<const uint8_t*>(out.code(group.first_packed_row)), places, 0, stride,
             ZeroPoint(space), column);
-    const size_t berth = group.first_berth + first;
+    const size_t packed_row = group.first_packed_row + first;
     auto tails = SumCodes(space, {column, kPanelRows, stride / kGroupBytes}, 0).squares;
     auto offsets = hn::Zero(Ints());
     for (size_t rung = 0, dims = 0; rung < out.rungs.size(); dims = out.rungs[rung++]) {
@@ -89,12 +90,12 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
           SumCodes(space, {column, kPanelRows, out.rungs[rung] / kGroupBytes}, dims / kGroupBytes);
       tails = hn::Sub(tails, sums.squares);
       offsets = hn::MulAdd(sums.codes, hn::Set(Ints(), OffsetPerCode(space)), offsets);
-      hn::Store(tails, Ints(), &out.tails[rung][berth]);
-      hn::Store(offsets, Ints(), &out.offsets[rung][berth]);
+      hn::Store(tails, Ints(), &out.tails[rung][packed_row]);
+      hn::Store(offsets, Ints(), &out.offsets[rung][packed_row]);
     }
   }
   for (size_t rung = 0; rung < out.rungs.size(); ++rung) {
-    group.mean_tails[rung] = MeanOf(&out.tails[rung][group.first_berth], group.size);
+    group.mean_tails[rung] = MeanOf(&out.tails[rung][group.first_packed_row], group.size);
   }
   out.groups[number] = group;
 }
@@ -162,27 +163,27 @@ QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> m
   runs.emplace_back(strays);
 
   std::vector<const uint32_t*> sources;
-  uint32_t berths = 0;
+  uint32_t packed_rows = 0;
   for (const std::span<const uint32_t> run : runs) {
     const size_t parts = DivideUp(run.size(), kMostGroupQueries);
     for (size_t part = 0; part < parts; ++part) {
       const std::span<const uint32_t> some = PartOf(run, part, parts);
-      groups.push_back({berths, static_cast<uint32_t>(some.size())});
+      groups.push_back({packed_rows, static_cast<uint32_t>(some.size())});
       sources.push_back(some.data());
-      berths += RoundUp(some.size(), kPanelRows);
+      packed_rows += RoundUp(some.size(), kPanelRows);
     }
   }
   centres = Array<float>(groups.size() * stride);
-  query_of_berth = Array<uint32_t>(berths);
-  codes = Array<int8_t>(berths * code_stride);
-  panels = Array<uint8_t>(berths * stride);
-  biases = Array<float>(berths);
+  query_of_packed = Array<uint32_t>(packed_rows);
+  codes = Array<int8_t>(packed_rows * code_stride);
+  panels = Array<uint8_t>(packed_rows * stride);
+  biases = Array<float>(packed_rows);
   for (size_t rung = 0; rung < rungs.size(); ++rung) {
-    tails.emplace_back(berths);
-    offsets.emplace_back(berths);
+    tails.emplace_back(packed_rows);
+    offsets.emplace_back(packed_rows);
   }
   pool.ParallelFor(groups.size(), [&](size_t group) {
-    std::copy_n(sources[group], groups[group].size, &query_of_berth[groups[group].first_berth]);
+    std::copy_n(sources[group], groups[group].size, &query_of_packed[groups[group].first_packed_row]);
     HWY_DYNAMIC_DISPATCH(RoundGroup)(queries, space, group, *this);
   });
 }
@@ -194,9 +195,9 @@ uint64_t QueryGroups::MostGroups(uint64_t queries) {
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = StrideOf(dims);
   const uint64_t groups = MostGroups(queries);
-  const uint64_t per_berth = stride + OddLines(2 * stride) + 8 * kMostRungs + 24;
+  const uint64_t per_packed_row = stride + OddLines(2 * stride) + 8 * kMostRungs + 24;
   const uint64_t per_group = kSampleQueriesPerGroup * (8 * stride + 64) + 64 * stride + 512;
-  return (queries + groups * kPanelRows) * per_berth + groups * per_group + threads * 8 * stride;
+  return (queries + groups * kPanelRows) * per_packed_row + groups * per_group + threads * 8 * stride;
 }
 
 }  // namespace nearjoin::kernel

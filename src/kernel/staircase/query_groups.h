@@ -1,7 +1,7 @@
 // The queries of one search in groups of near ones, each less its group's centre and rounded with one scale.
 //
-// A query has a berth. A group's berths start at a multiple of kPanelRows, and its codes are kept twice:
-// query by query for the register tile, and in whole panels, as a cell's rows are, to be projected.
+// A query has a packed row. A group's packed rows start at a multiple of kPanelRows, and its codes are kept
+// twice: query by query for the register tile, and in whole panels, as a cell's rows are, to be projected.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +22,7 @@ inline constexpr size_t kMostRungs = 6;
 inline size_t OddLines(size_t bytes) { return (DivideUp(bytes, kCacheLine) | 1) * kCacheLine; }
 
 struct QueryGroup {
-  uint32_t first_berth = 0;
+  uint32_t first_packed_row = 0;
   uint32_t size = 0;
   float scale = 0;
   float centre_length = 0;
@@ -44,11 +44,11 @@ struct QueryGroups {
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
 
   std::span<const uint32_t> MembersOf(const QueryGroup& group) const {
-    return query_of_berth.Span(group.first_berth, group.size);
+    return query_of_packed.Span(group.first_packed_row, group.size);
   }
   float* centre(size_t group) const { return &centres[group * stride]; }
-  int8_t* code(size_t berth) const { return &codes[berth * code_stride]; }
-  uint8_t* panels_of(const QueryGroup& group) const { return &panels[group.first_berth * stride]; }
+  int8_t* code(size_t packed_row) const { return &codes[packed_row * code_stride]; }
+  uint8_t* panels_of(const QueryGroup& group) const { return &panels[group.first_packed_row * stride]; }
 
   size_t stride = 0;
   size_t code_stride = 0;
@@ -57,12 +57,12 @@ struct QueryGroups {
   std::vector<QueryGroup> groups;  // Neighbours are adjacent.
   Array<float> centres;
 
-  // By berth.
-  Array<uint32_t> query_of_berth;
+  // By packed row.
+  Array<uint32_t> query_of_packed;
   Array<int8_t> codes;  // With VNNI, each is followed by zeros to the end of a cache line.
   Array<uint8_t> panels;
   Array<float> biases;  // As a row's around its cell's centre.
-  // By rung, then berth.
+  // By rung, then packed row.
   std::vector<Array<int32_t>> tails;    // The squared length of a code beyond the prefix.
   std::vector<Array<int32_t>> offsets;  // What the rows' zero point adds to a product over the prefix.
 };

@@ -63,17 +63,19 @@ std::vector<bool> Choose(const PreparedShard& shard, const std::vector<GroupCost
   return pays;
 }
 
-// Runs of the chosen groups, with about as many berths each.
+// Runs of the chosen groups, with about as many packed rows each.
 Ragged<uint32_t> CutIntoBatches(const QueryGroups& groups, std::vector<uint32_t> chosen) {
-  const auto berths_of = [&](uint32_t group) { return RoundUp(groups.groups[group].size, kPanelRows); };
+  const auto packed_rows_of = [&](uint32_t group) { return RoundUp(groups.groups[group].size, kPanelRows); };
   size_t total = 0;
-  for (const uint32_t group : chosen) total += berths_of(group);
-  const size_t each = DivideUp(total, DivideUp(total, SizeOf("batch of groups", kPanelRows, kBatchBerths)));
+  for (const uint32_t group : chosen) total += packed_rows_of(group);
+  const size_t each =
+      DivideUp(total, DivideUp(total, SizeOf("batch of groups", kPanelRows, kBatchPackedRows)));
   Ragged<uint32_t> batches{.values = std::move(chosen)};
-  size_t berths = 0;
+  size_t packed_rows = 0;
   for (size_t i = 0; i < batches.values.size(); ++i) {
-    berths += berths_of(batches.values[i]);
-    if (berths == total || berths >= each * batches.offsets.size()) batches.offsets.push_back(i + 1);
+    packed_rows += packed_rows_of(batches.values[i]);
+    if (packed_rows == total || packed_rows >= each * batches.offsets.size())
+      batches.offsets.push_back(i + 1);
   }
   return batches;
 }
@@ -169,11 +171,11 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
   const uint64_t found =
       EstimateLists::BytesFor(1, 2 * HWY_NAMESPACE::kMostSuspects + TopKState::MostWaiting(dims, k));
   const uint64_t groups = QueryGroups::MostGroups(queries);
-  const uint64_t berths =
-      std::min(HWY_NAMESPACE::kBatchBerths + kMostGroupQueries, queries + groups * kPanelRows);
+  const uint64_t packed_rows =
+      std::min(HWY_NAMESPACE::kBatchPackedRows + kMostGroupQueries, queries + groups * kPanelRows);
   const uint64_t per_line = sizeof(HWY_NAMESPACE::Line) + 2 * StrideOf(dims);
-  const uint64_t batch = (3 + HWY_NAMESPACE::kLinesAtOnce) * sizeof(float) * berths +
-                         HWY_NAMESPACE::kLinesAtOnce * per_line * std::min(groups, berths / kPanelRows);
+  const uint64_t batch = (3 + HWY_NAMESPACE::kLinesAtOnce) * sizeof(float) * packed_rows +
+                         HWY_NAMESPACE::kLinesAtOnce * per_line * std::min(groups, packed_rows / kPanelRows);
   const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
                               RoundUp(MostCellRows(StrideOf(dims)), kPanelRows) * per_row + batch +
                               (kMostGroupQueries + kPanelRows + 24) * RoundUp(dims, MatrixTile::kDepth) +

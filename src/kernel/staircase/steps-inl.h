@@ -18,11 +18,11 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// A berth shares a word with whatever it is sorted by.
-inline constexpr uint32_t kBerthBits = 16;
-inline constexpr uint32_t kBerthMask = (1 << kBerthBits) - 1;
-inline constexpr uint32_t kNoQueryBerth = kMostGroupQueries;
-// From this place on, Steps::rows has every berth in order.
+// A packed row shares a word with whatever it is sorted by.
+inline constexpr uint32_t kPackedRowBits = 16;
+inline constexpr uint32_t kPackedRowMask = (1 << kPackedRowBits) - 1;
+inline constexpr uint32_t kNoPackedQuery = kMostGroupQueries;
+// From this place on, Steps::rows has every packed row in order.
 inline constexpr size_t kUnsortedRows = kMostCellRows + kPanelRows;
 inline constexpr size_t kMostNearestTiles = 4;
 inline constexpr size_t kMostTileQueries = MatrixTile::kCodes;
@@ -38,8 +38,9 @@ struct Meeting {
   float* row_projections;  // With room for another vector.
 };
 
-// Queries and rows go by their berths in the group and in the band. If a pair reaches its floor, its value is
-// at most line->shared + query_terms[query] + row_terms[row] + the product of their codes times both scales.
+// Queries and rows go by their packed rows in the group and in the band. If a pair reaches its floor, its
+// value is at most line->shared + query_terms[query] + row_terms[row] + the product of their codes times both
+// scales.
 class Steps {
  public:
   Steps(const QueryGroups& groups, size_t tile_queries) : groups_(groups), tile_queries_(tile_queries) {
@@ -63,17 +64,17 @@ class Steps {
     });
     // A thin staircase would wait for each of them.
     for (size_t i = 0; i < std::min<size_t>(query_count, 256); ++i)
-      PrefetchFar(groups_.code(group.first_berth + (queries[query_count - 1 - i] & kBerthMask)), 1);
+      PrefetchFar(groups_.code(group.first_packed_row + (queries[query_count - 1 - i] & kPackedRowMask)), 1);
     SetAsideNearest(scale, least, band.size);
     row_count = 0;
     if (query_count > 0) {
-      const auto end_step = hn::Set(Ints(), (queries[query_count - 1] >> kBerthBits) + 1);
+      const auto end_step = hn::Set(Ints(), (queries[query_count - 1] >> kPackedRowBits) + 1);
       row_count = Sort(row_terms, band.size, scale, row_ends_, rows, [&](auto values, auto steps) HWY_ATTR {
         return hn::MaskedLt(hn::RebindMask(Ints(), hn::Ge(values, hn::Set(Floats(), least))), steps,
                             end_step);
       });
     }
-    std::fill_n(queries + query_count, 2 * kMostTileQueries, kNoQueryBerth);
+    std::fill_n(queries + query_count, 2 * kMostTileQueries, kNoPackedQuery);
     std::fill_n(rows + row_count, kPanelRows, 0);
     AddBiases(group, band, meeting.floors);
     return true;
@@ -81,14 +82,14 @@ class Steps {
 
   // A query needs only the first so many rows. Reaches rise with the place in `queries`.
   size_t Reach(size_t place) const {
-    return row_ends_[queries[std::min(place, query_count - 1)] >> kBerthBits];
+    return row_ends_[queries[std::min(place, query_count - 1)] >> kPackedRowBits];
   }
 
   const Line* line = nullptr;
   float* query_terms = nullptr;
   float* row_terms = nullptr;
 
-  // Berths, under kBerthMask. The lists are padded for the register tile.
+  // Packed rows, under kPackedRowMask. The lists are padded for the register tile.
   size_t query_count = 0;
   size_t row_count = 0;
   uint32_t queries[kMostGroupQueries + 2 * kMostTileQueries];
@@ -123,7 +124,7 @@ class Steps {
     IntVector reaches[kMostNearestTiles + 1];
     for (size_t tile = 0; tile <= kMostNearestTiles; ++tile) {
       const size_t after = tile * tile_queries_;
-      steps[tile] = after < query_count ? queries[query_count - 1 - after] >> kBerthBits : -1;
+      steps[tile] = after < query_count ? queries[query_count - 1 - after] >> kPackedRowBits : -1;
       reaches[tile] = hn::Zero(di);
     }
     int32_t sampled = 0;
@@ -152,7 +153,7 @@ class Steps {
     nearest_count = std::min(best * tile_queries_, query_count);
     query_count -= nearest_count;
     std::fill_n(std::copy_n(queries + query_count, nearest_count, nearest), 2 * kMostTileQueries,
-                kNoQueryBerth);
+                kNoPackedQuery);
   }
 
   // Also pads the values with minus infinity.
@@ -169,35 +170,36 @@ class Steps {
     return {hn::ReduceMin(d, low), hn::ReduceMax(d, high)};
   }
 
-  // Sorts by step the berths that wanted(values, steps) keeps. Returns their number.
+  // Sorts by step the packed rows that wanted(values, steps) keeps. Returns their number.
   template <typename Wanted>
   HWY_INLINE size_t Sort(const float* values, size_t count, Scale scale, uint32_t (&ends)[kSteps],
                          uint32_t* HWY_RESTRICT out, const Wanted& wanted) {
     const Floats d;
     const Ints di;
     size_t kept = 0;
-    auto berths = hn::Iota(di, 0);
-    for (size_t i = 0; i < count; i += kLanes, berths = hn::Add(berths, hn::Set(di, kLanes))) {
+    auto packed_rows = hn::Iota(di, 0);
+    for (size_t i = 0; i < count; i += kLanes, packed_rows = hn::Add(packed_rows, hn::Set(di, kLanes))) {
       const auto value = hn::Load(d, values + i);
       const auto steps = scale.StepsOf(value);
       const auto keep = wanted(value, steps);
-      hn::StoreU(hn::Compress(hn::Or(hn::ShiftLeft<kBerthBits>(steps), berths), keep), di, unsorted_ + kept);
+      hn::StoreU(hn::Compress(hn::Or(hn::ShiftLeft<kPackedRowBits>(steps), packed_rows), keep), di,
+                 unsorted_ + kept);
       kept += hn::CountTrue(di, keep);
     }
     std::ranges::fill(ends, 0);
-    for (size_t i = 0; i < kept; ++i) ++ends[unsorted_[i] >> kBerthBits];
+    for (size_t i = 0; i < kept; ++i) ++ends[unsorted_[i] >> kPackedRowBits];
     uint32_t total = 0;
     for (uint32_t& end : ends) total += std::exchange(end, total);
     for (size_t i = 0; i < kept; ++i) {
       const uint32_t entry = unsorted_[i];
-      out[ends[entry >> kBerthBits]++] = entry;
+      out[ends[entry >> kPackedRowBits]++] = entry;
     }
     return kept;
   }
 
   HWY_INLINE void AddBiases(const QueryGroup& group, const Band& band, const float* floors) {
     const Floats d;
-    const float* biases = &groups_.biases[group.first_berth];
+    const float* biases = &groups_.biases[group.first_packed_row];
     const float* row_biases = band.biases;
     const auto ceiling = hn::Set(d, line->ceiling);
     const auto any_error = hn::Set(d, line->any_error);

@@ -24,8 +24,9 @@ inline constexpr size_t kMostSuspects = 1504;
 
 // The suspect rows of one query in one register tile.
 struct SuspectRows {
-  uint64_t bits;   // As RegisterTile::NotNegative gives them.
-  uint32_t place;  // The query's berth above kBerthBits, and the tile's first place in Steps::rows below.
+  uint64_t bits;  // As RegisterTile::NotNegative gives them.
+  uint32_t
+      place;  // The query's packed row above kPackedRowBits, and the tile's first place in Steps::rows below.
 };
 
 // Suspects wait in a list, since long loops without branches decide them far quicker than short ones.
@@ -45,15 +46,15 @@ class Suspects {
         found_list_(1, kCapacity + top_k.most_waiting() + kWidestVector) {}
 
   // Empties the list. The pairs that pass wait in turn, since several of one query cost little more than one.
-  // `floors` are by berth of the group. Returns whether it may have raised any.
+  // `floors` are by packed row of the group. Returns whether it may have raised any.
   HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
     constexpr size_t kPassedPerQuery = 6;
     ListPairs();
-    band_.UnpackRows({pairs_, count}, kBerthMask);
+    band_.UnpackRows({pairs_, count}, kPackedRowMask);
     size_t passed = MultiplyCodes(group, floors);
-    if (top_k_.gate().closes_berths()) {
-      passed = top_k_.gate().KeepOpen(&groups_.query_of_berth[group.first_berth], *band_.cell,
-                                      band_.first_berth, {pairs_, passed});
+    if (top_k_.gate().closes_packed_rows()) {
+      passed = top_k_.gate().KeepOpen(&groups_.query_of_packed[group.first_packed_row], *band_.cell,
+                                      band_.first_packed_row, {pairs_, passed});
     }
     passed_count_ = std::copy_n(pairs_, passed, passed_ + passed_count_) - passed_;
     end = waiting;
@@ -71,7 +72,7 @@ class Suspects {
 
   static constexpr size_t kCapacity = kMostSuspects + kMostTileQueries * kPanelRows + kLanes;
 
-  static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kBerthBits == 16);
+  static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kPackedRowBits == 16);
 
   SuspectRows waiting[kCapacity];
   SuspectRows* end = waiting;
@@ -82,24 +83,24 @@ class Suspects {
   static constexpr uint32_t kNoPair = UINT32_MAX;
 
   HWY_NOINLINE void OfferPassed(const QueryGroup& group, float* floors) {
-    const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
+    const uint32_t* queries = &groups_.query_of_packed[group.first_packed_row];
     const size_t passed = std::exchange(passed_count_, 0);
     hwy::VQSort(passed_, passed, hwy::SortAscending());
     passed_[passed] = kNoPair;
     size_t runs = 0;
     for (size_t i = 0; i < passed; ++i) {
       run_ends_[runs] = i + 1;
-      runs += (passed_[i] ^ passed_[i + 1]) > kBerthMask;
+      runs += (passed_[i] ^ passed_[i + 1]) > kPackedRowMask;
     }
     constexpr size_t kAhead = 3;
     for (size_t run = 0; run < runs + kAhead; ++run) {
-      if (run < runs) PrefetchQuery(queries[passed_[run_ends_[run] - 1] >> kBerthBits]);
+      if (run < runs) PrefetchQuery(queries[passed_[run_ends_[run] - 1] >> kPackedRowBits]);
       if (run < kAhead) continue;
       const size_t first = run == kAhead ? 0 : run_ends_[run - kAhead - 1];
-      const uint32_t berth = passed_[first] >> kBerthBits;
+      const uint32_t packed_row = passed_[first] >> kPackedRowBits;
       for (size_t next = first, last = run_ends_[run - kAhead]; next < last; next += kCapacity)
-        Offer(queries[berth], {passed_ + next, std::min(kCapacity, last - next)});
-      floors[berth] = top_k_[queries[berth]].Floor();
+        Offer(queries[packed_row], {passed_ + next, std::min(kCapacity, last - next)});
+      floors[packed_row] = top_k_[queries[packed_row]].Floor();
     }
   }
 
@@ -109,8 +110,8 @@ class Suspects {
     for (size_t i = 0, total = count; i < total; ++i) {
       const SuspectRows rows = waiting[i];
       const uint32_t row =
-          steps_.rows[(rows.place & kBerthMask) + rows_of_bits_[std::countr_zero(rows.bits)]];
-      pairs_[i] = (rows.place & ~kBerthMask) | (row & kBerthMask);
+          steps_.rows[(rows.place & kPackedRowMask) + rows_of_bits_[std::countr_zero(rows.bits)]];
+      pairs_[i] = (rows.place & ~kPackedRowMask) | (row & kPackedRowMask);
       const uint64_t rest = rows.bits & (rows.bits - 1);
       *last = {rest, rows.place};
       last += rest != 0;
@@ -122,8 +123,8 @@ class Suspects {
     const hn::FixedTag<float, 4> d;
     const hn::FixedTag<int32_t, 4> di;
     const hn::FixedTag<uint32_t, 4> du;
-    const int32_t* offsets = &groups_.offsets.back()[group.first_berth];
-    const int8_t* codes = groups_.code(group.first_berth);
+    const int32_t* offsets = &groups_.offsets.back()[group.first_packed_row];
+    const int8_t* codes = groups_.code(group.first_packed_row);
     const size_t total = count;
     std::fill_n(pairs_ + total, 3, pairs_[0]);
     for (size_t first = 0; first < total; first += 4) {
@@ -133,8 +134,8 @@ class Suspects {
       HWY_ALIGN float needs[4];
 #pragma unroll
       for (size_t i = 0; i < 4; ++i) {
-        const uint32_t query = pairs_[first + i] >> kBerthBits;
-        const uint32_t row = pairs_[first + i] & kBerthMask;
+        const uint32_t query = pairs_[first + i] >> kPackedRowBits;
+        const uint32_t row = pairs_[first + i] & kPackedRowMask;
         queries[i] = codes + query * groups_.code_stride;
         rows[i] = band_.code(row);
         starts[i] = offsets[query];
@@ -207,15 +208,15 @@ class Suspects {
 
     Estimates found = found_list_.View(0);
     for (size_t i = 0; i < pairs.size(); ++i) {
-      const uint32_t berth = pairs[i] & kBerthMask;
-      const uint8_t* code = band_.code(berth);
+      const uint32_t packed_row = pairs[i] & kPackedRowMask;
+      const uint8_t* code = band_.code(packed_row);
       const float product = SumOver(stride_, [&](size_t dim, auto sums) HWY_ATTR {
         const auto codes = hn::Sub(hn::PromoteTo(Ints(), hn::Load(d8, code + dim)), zero_point);
         return hn::MulAdd(hn::ConvertTo(d, codes), hn::Load(d, offset + dim), sums);
       });
-      found.uppers[i] = product * band_.scale + (band_.biases[berth] + shift);
+      found.uppers[i] = product * band_.scale + (band_.biases[packed_row] + shift);
       found.lows[i] = found.uppers[i] - gap;
-      found.rows[i] = band_.row_of_berth[berth];
+      found.rows[i] = band_.row_of_packed[packed_row];
     }
     found.size = pairs.size();
     DropBelow(floor, found);
@@ -231,7 +232,7 @@ class Suspects {
   const size_t stride_;
   const std::array<int8_t, 4 * kLanes> rows_of_bits_ = RowsOfBits();
 
-  uint32_t pairs_[kCapacity];                 // The query's berth above kBerthBits, and the row's below.
+  uint32_t pairs_[kCapacity];  // The query's packed row above kPackedRowBits, and the row's below.
   uint32_t passed_[kMostPassed + kCapacity];  // Likewise.
   size_t passed_count_ = 0;
   uint32_t run_ends_[kMostGroupQueries];

@@ -5,7 +5,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
-#include "base/page_run.h"
+#include "base/page_range.h"
 #include "base/reading_room.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
@@ -25,7 +25,7 @@ class LargeBuffer : public arrow::MutableBuffer {
 
  private:
   CountedBytes counted_;
-  PageRun pages_;
+  PageRange pages_;
 };
 
 }  // namespace

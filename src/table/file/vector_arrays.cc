@@ -15,7 +15,7 @@ namespace {
 using ArrayPtr = std::shared_ptr<arrow::Array>;
 
 // One list: a run of its array's values.
-struct Run {
+struct ListValues {
   int64_t first = 0;
   int64_t count = 0;
   const char* fault = nullptr;
@@ -28,12 +28,14 @@ const arrow::Array& ValuesOf(const arrow::Array& lists) {
 }
 
 // Of its first `most` values.
-Run RunAt(const arrow::Array& lists, int64_t row, int64_t most = INT64_MAX) {
+ListValues RunAt(const arrow::Array& lists, int64_t row, int64_t most = INT64_MAX) {
   if (lists.IsNull(row)) return {.fault = kNullVector};
-  const auto of = [&](const auto& typed) { return Run{typed.value_offset(row), typed.value_length(row)}; };
-  Run run = lists.type_id() == arrow::Type::FIXED_SIZE_LIST
-                ? of(static_cast<const arrow::FixedSizeListArray&>(lists))
-                : of(static_cast<const arrow::LargeListArray&>(lists));
+  const auto of = [&](const auto& typed) {
+    return ListValues{typed.value_offset(row), typed.value_length(row)};
+  };
+  ListValues run = lists.type_id() == arrow::Type::FIXED_SIZE_LIST
+                       ? of(static_cast<const arrow::FixedSizeListArray&>(lists))
+                       : of(static_cast<const arrow::LargeListArray&>(lists));
   run.count = std::min(run.count, most);
   const arrow::Array& values = ValuesOf(lists);
   if (values.null_bitmap_data() != nullptr && values.null_count() > 0 &&
@@ -65,9 +67,9 @@ class Vectors {
   bool IsSparse(int64_t row) const { return kinds_ && kinds_->IsValid(row) && kinds_->Value(row) == 0; }
 
   // The values that a row stores, or the first `most` of a dense one.
-  Run At(int64_t row, int64_t most = INT64_MAX) const {
+  ListValues At(int64_t row, int64_t most = INT64_MAX) const {
     if (!outer_) return RunAt(*lists_, row, IsSparse(row) ? INT64_MAX : most);
-    const Run inner = RunAt(*outer_, row);
+    const ListValues inner = RunAt(*outer_, row);
     // Skipping such rows as invalid would leave out most of a table of token embeddings.
     if (inner.count > 1) {
       throw Unusable(std::format("a row holds {} vectors, not one", inner.count),
@@ -76,17 +78,17 @@ class Vectors {
     return inner.count == 0 ? inner : RunAt(*lists_, inner.first, most);
   }
 
-  int64_t Length(int64_t row, const Run& run) const {
+  int64_t Length(int64_t row, const ListValues& run) const {
     if (!IsSparse(row)) return run.count;
     return sizes_->IsValid(row) ? std::max(sizes_->Value(row), 0) : 0;
   }
 
-  void WriteDense(const Run& run, uint64_t row, VectorSink& sink) const {
+  void WriteDense(const ListValues& run, uint64_t row, VectorSink& sink) const {
     sink.Write(row * sink.length(), element_, bytes_ + run.first * width_, run.count);
   }
 
-  void WriteSparse(int64_t row, const Run& run, uint64_t sink_row, VectorSink& sink) const {
-    const Run places = RunAt(*indices_, row);
+  void WriteSparse(int64_t row, const ListValues& run, uint64_t sink_row, VectorSink& sink) const {
+    const ListValues places = RunAt(*indices_, row);
     const auto* indices = ValuesOf(*indices_).data()->GetValues<int32_t>(1) + places.first;
     bool is_sound = places.fault == nullptr && places.count == run.count;
     std::vector<uint8_t> dense(sink.length() * width_);
@@ -124,11 +126,11 @@ void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& s
     return;
   }
   const Vectors rows(vectors);
-  Run waiting;  // Valid rows next to each other are written at once.
+  ListValues waiting;  // Valid rows next to each other are written at once.
   uint64_t waiting_row = first_row;
   for (int64_t i = 0; i < vectors.length(); ++i) {
     const uint64_t row = first_row + i;
-    const Run run = rows.At(i, sink.takes_prefix() ? sink.length() : INT64_MAX);
+    const ListValues run = rows.At(i, sink.takes_prefix() ? sink.length() : INT64_MAX);
     if (run.fault != nullptr) {
       sink.Reject(row, run.fault);
     } else if (const int64_t length = rows.Length(i, run); !sink.Takes(length)) {

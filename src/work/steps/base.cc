@@ -20,14 +20,14 @@ void AddBaseReading(Plan& plan) {
   }
 }
 
-Yield ReadBase(const TaskRun& task) {
+Yield ReadBase(const RunningTask& task) {
   Receipt receipt;
   const Rows rows = task.work.RowsOfChunk(task.index, task.room, receipt);
-  return {std::move(receipt), [&work = task.work, rows](const Findings& findings) {
-            Product product = WithCounts(work.Listed(rows, findings));
+  return {std::move(receipt), [&work = task.work, rows](const Broadcasts& broadcasts) {
+            Product product = WithCounts(work.Listed(rows, broadcasts));
             // Made now, they spare the keeper a read of its disk once the last chunk has come.
-            if (findings.early_deal) {
-              const Selection runs = findings.early_deal->SelectRuns(Selection::EARLY_TALLIES);
+            if (broadcasts.early_deal) {
+              const Selection runs = broadcasts.early_deal->SelectRuns(Selection::EARLY_TALLIES);
               product.emplace(runs.table(), TallyRanges({&product, 1}, runs));
             }
             return product;

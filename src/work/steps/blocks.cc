@@ -30,7 +30,7 @@ void AddBlocks(Plan& plan) {
   AddSweep(plan, Step::SCORE, blocks,
            {streams ? StepNumber() : FindStep(plan, Step::CHECK_IDS), FindStep(plan, Step::ROUTE_EXCLUSIONS),
             FindStep(plan, Step::BUNDLE_QUERIES),
-            goes_ahead ? FindStep(plan, Step::CALIBRATE) : LastFinding(plan)});
+            goes_ahead ? FindStep(plan, Step::CALIBRATE) : LastBroadcast(plan)});
   const bool has_last_round =
       plan.has_approx() ? plan.spec().nprobe() == 0 || MayRunShort(plan) : !ListsAreKeys(plan);
   if (has_last_round && layout.passes() > 1) AddSweep(plan, Step::PROBE_FURTHER, blocks);
@@ -49,8 +49,8 @@ double ShareOfFirstSweep(const Plan& plan) {
 }
 
 std::vector<Need> BlockNeeds(const TaskInPlan& task) {
-  const Need queries = task.needs.queries().Of(task.step, task.index, task.findings);
-  const Role role = RoleOf(task.plan, task.id, task.findings, queries.selection);
+  const Need queries = task.needs.queries().Of(task.step, task.index, task.broadcasts);
+  const Role role = RoleOf(task.plan, task.id, task.broadcasts, queries.selection);
   std::vector<Need> needs;
   if (role.share == Role::kNone) return needs;
   if (!role.is_narrowed_already && !ReadsOwnQueries(task.plan, task.step)) needs.push_back(queries);
@@ -59,7 +59,7 @@ std::vector<Need> BlockNeeds(const TaskInPlan& task) {
                                   task.plan.bounds().block_exclusion_bytes()));
   for (const uint32_t from : role.carries) {
     needs.push_back({from, {task.index}, SelectRange(Selection::ROWS)});
-    needs.back().deals = task.findings.Deals();
+    needs.back().deals = task.broadcasts.Deals();
   }
   return needs;
 }
@@ -101,9 +101,9 @@ Need ExcludedPairs(const Plan& plan, Step::Kind source, Selection selection, uin
   return need;
 }
 
-Role RoleOf(const Work& work, const Task& task, const Findings& findings) {
-  const Need queries = work.needs().queries().Of(StepAt(work.plan(), task.step()), task.index(), findings);
-  return RoleOf(work.plan(), task, findings, queries.selection);
+Role RoleOf(const Work& work, const Task& task, const Broadcasts& broadcasts) {
+  const Need queries = work.needs().queries().Of(StepAt(work.plan(), task.step()), task.index(), broadcasts);
+  return RoleOf(work.plan(), task, broadcasts, queries.selection);
 }
 
 std::string WaypointUrl(const Plan& plan, const Step& step, const Partition& partition, const Rows& queries) {
@@ -149,26 +149,26 @@ WrittenPart WriteSlice(const Work& work, const Task& task, const Block& block, c
                    FixedColumns::Of(plan.spec()).base_id, &work.pool());
 }
 
-Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Findings& findings) {
+Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Broadcasts& broadcasts) {
   const Plan& plan = work.plan();
   const Step& step = StepAt(plan, task.step());
   Yield yield;
   if (IsResumed(plan, task.step())) {
-    const Role role = RoleOf(work, task, findings);
-    yield = YieldOf(CarryOf(block, role));
-    Carry& carry = *yield.receipt.add_carries();
-    carry.set_revision(plan.revision());
-    carry.set_plan_fingerprint(plan.fingerprint());
-    carry.set_step(task.step());
-    carry.set_is_whole(role.share == Role::kWhole);
-    carry.set_is_further(step.kind() == Step::PROBE_FURTHER);
+    const Role role = RoleOf(work, task, broadcasts);
+    yield = YieldOf(SavedAnswersOf(block, role));
+    SavedAnswers& saved_answers = *yield.receipt.add_carries();
+    saved_answers.set_revision(plan.revision());
+    saved_answers.set_plan_fingerprint(plan.fingerprint());
+    saved_answers.set_step(task.step());
+    saved_answers.set_is_whole(role.share == Role::kWhole);
+    saved_answers.set_is_further(step.kind() == Step::PROBE_FURTHER);
   } else if (step.kind() == Step::ANSWER_SAMPLE) {
     yield.rows = AnswersOf(plan, block);
   }
   if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
     yield.receipt.set_queries(block.queries.size());
     if (plan.layout().groups_queries()) {
-      const Need queries = work.needs().queries().Of(step, task.index(), findings);
+      const Need queries = work.needs().queries().Of(step, task.index(), broadcasts);
       for (const Selection::Range& range : queries.selection.ranges()) {
         KeyRange& keys = *yield.receipt.add_keys();
         keys.set_first(range.first());
@@ -177,16 +177,16 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const F
     }
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
     CountMatches(plan.spec(), block, yield.receipt);
-    if (findings.probing) ClearDoubts(plan, *findings.probing, block, yield.receipt);
+    if (broadcasts.probing) ClearDoubts(plan, *broadcasts.probing, block, yield.receipt);
   }
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
-  const uint64_t handed_on = step.writes_result() && yield.make_product ? findings.Deals() : 0;
-  const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? findings.Deals() : 0;
+  const uint64_t handed_on = step.writes_result() && yield.make_product ? broadcasts.Deals() : 0;
+  const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? broadcasts.Deals() : 0;
   yield.receipt.set_balance(yield.receipt.balance() + (handed_on - taken_over) * Hash(task.index()));
   return yield;
 }
 
-Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Findings& findings) {
+Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Broadcasts& broadcasts) {
   Yield all = sets.front();
   for (const Yield& set : std::span(sets).subspan(1)) AddAnswers(all.receipt, set.receipt);
   // Each has the keys of the whole block.
@@ -196,7 +196,7 @@ Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, cons
     std::ranges::transform(sets, answers.begin(), &Yield::rows);
     all = YieldOf(Concatenate(answers), std::move(all.receipt));
   }
-  return work.Keep(task, std::move(all), findings);
+  return work.Keep(task, std::move(all), broadcasts);
 }
 
 Family BlockSteps() {

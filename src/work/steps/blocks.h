@@ -15,7 +15,7 @@ StepKind BlockKind(Step::Kind kind, const char* activity);
 void AddSweep(Plan& plan, Step::Kind kind, uint32_t blocks, std::initializer_list<StepNumber> after = {});
 Need ExcludedPairs(const Plan& plan, Step::Kind source, Selection selection, uint64_t most_bytes);
 
-Role RoleOf(const Work& work, const Task& task, const Findings& findings);
+Role RoleOf(const Work& work, const Task& task, const Broadcasts& broadcasts);
 
 // It is the same for these queries under every revision whose stripes have the same rows.
 std::string WaypointUrl(const Plan& plan, const Step& step, const Partition& partition, const Rows& queries);
@@ -29,8 +29,8 @@ WrittenPart WriteSlice(const Work& work, const Task& task, const Block& block, c
                        const std::vector<Batch>& carried, uint64_t attempt);
 // For all of a block or a set of its queries, once they have met every stripe of the step and any slices are
 // written.
-Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Findings& findings);
+Yield CloseBlock(const Work& work, const Task& task, const Block& block, const Broadcasts& broadcasts);
 // Ends a block's task with what CloseBlock gave for each set, and keeps its product.
-Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Findings& findings);
+Yield JoinSets(const Work& work, const Task& task, std::vector<Yield> sets, const Broadcasts& broadcasts);
 
 }  // namespace nearjoin

@@ -24,7 +24,7 @@ constexpr uint64_t kQueriesToRevise = 500'000;
 constexpr uint64_t kQueriesToReviseMisfit = 30'000;
 
 void AddAnswersOnStripes(Plan& plan) {
-  if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
+  if (plan.heritage().has_calibration()) return void(AddBroadcast(plan, Step::CALIBRATE));
   const Layout& layout = plan.layout();
   const uint64_t queries = MostSampledQueries(plan, ExpectedSampleSize(plan));
   const uint64_t rows =
@@ -34,11 +34,11 @@ void AddAnswersOnStripes(Plan& plan) {
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   AddSweep(plan, Step::ANSWER_SAMPLE, blocks,
-           {FindStep(plan, Step::READ_QUERIES), FindStep(plan, Step::ROUTE_EXCLUSIONS), LastFinding(plan)});
+           {FindStep(plan, Step::READ_QUERIES), FindStep(plan, Step::ROUTE_EXCLUSIONS), LastBroadcast(plan)});
   // On their workers, the answers would be of use only while all of those lived.
   plan.mutable_steps()->rbegin()->set_keeping(
       layout.passes() > 1 || plan.fleet().workers() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
-  AddFinding(plan, Step::CALIBRATE, NewestStep(plan));
+  AddBroadcast(plan, Step::CALIBRATE, NewestStep(plan));
 }
 
 StepNumber LastAnswers(const Plan& plan) {
@@ -55,12 +55,12 @@ void AddCalibration(Plan& plan) {
 std::vector<Need> AnswersOfSample(const TaskInPlan& task) {
   if (task.plan.heritage().has_calibration()) return {};
   Need answers = AllOf(task.plan, task.step.after(0));
-  if (IsBlock(StepAt(task.plan, answers.step))) answers.deals = task.findings.Deals();
+  if (IsBlock(StepAt(task.plan, answers.step))) answers.deals = task.broadcasts.Deals();
   return {std::move(answers)};
 }
 
 // What to do about a sample that gives no rule. Nothing, if the join is to run exactly as it is laid out.
-std::optional<Amendment> AmendmentFor(const TaskRun& task, const std::string& reason) {
+std::optional<Amendment> AmendmentFor(const RunningTask& task, const std::string& reason) {
   const Plan& plan = task.plan;
   Amendment amendment;
   if (UsesQuarter(plan)) {
@@ -69,13 +69,13 @@ std::optional<Amendment> AmendmentFor(const TaskRun& task, const std::string& re
     amendment.set_distrusts_quarter(true);
     return amendment;
   }
-  // A finding that workers know has counted already.
+  // A broadcast that workers know has counted already.
   if (!task.input() || plan.amendment().runs_exactly()) return std::nullopt;
   amendment.set_cause(reason);
   amendment.set_sampled_queries(EnlargedSample(plan, task.input()));
   if (amendment.sampled_queries() > 0) return amendment;
   const bool is_misfit =
-      (HasThreshold(plan.spec()) && Sieves(plan, task.findings.lists())) || plan.layout().passes() > 1;
+      (HasThreshold(plan.spec()) && Sieves(plan, task.broadcasts.lists())) || plan.layout().passes() > 1;
   const uint64_t enough = is_misfit ? kQueriesToReviseMisfit : kQueriesToRevise;
   if (!PaysInPlan("exact revision", ExpectedMatches(plan.queries()) >= enough)) return std::nullopt;
   NoteShortcut("exact revision");
@@ -84,7 +84,7 @@ std::optional<Amendment> AmendmentFor(const TaskRun& task, const std::string& re
 }
 
 // A revision inherits only a rule that has been checked.
-Receipt ReceiptOf(const TaskRun& task, const Probing& probing) {
+Receipt ReceiptOf(const RunningTask& task, const Probing& probing) {
   Receipt receipt;
   *receipt.mutable_recall() = probing.recall();
   if (auto amendment = probing.has_rule() ? std::nullopt : AmendmentFor(task, probing.method_reason())) {
@@ -95,19 +95,19 @@ Receipt ReceiptOf(const TaskRun& task, const Probing& probing) {
   return receipt;
 }
 
-Yield ChooseProbes(const TaskRun& task) {
+Yield ChooseProbes(const RunningTask& task) {
   const Plan& plan = task.plan;
-  const Findings& findings = task.findings;
-  if (task.known() && !task.input()) return YieldOf(task.known(), ReceiptOf(task, *findings.probing));
+  const Broadcasts& broadcasts = task.broadcasts;
+  if (task.known() && !task.input()) return YieldOf(task.known(), ReceiptOf(task, *broadcasts.probing));
   if (const Receipt& inherited = plan.heritage().calibration(); inherited.has_probing())
     return YieldOf(inherited.probing(), inherited);
-  const Probing probing = Calibrate(plan, findings, task.input(), task.work.pool());
+  const Probing probing = Calibrate(plan, broadcasts, task.input(), task.work.pool());
   const Receipt receipt = ReceiptOf(task, probing);
   return receipt.has_amendment() ? Yield{receipt} : YieldOf(probing, receipt);
 }
 
-Yield CheckRecall(const TaskRun& task) {
-  return {ReceiptOf(task, CheckRule(task.plan, task.findings, task.input(), task.work.pool()))};
+Yield CheckRecall(const RunningTask& task) {
+  return {ReceiptOf(task, CheckRule(task.plan, task.broadcasts, task.input(), task.work.pool()))};
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kCountBytesPerTask = 2 * kMiB;
 constexpr uint64_t kBytesPerCount = 12;
 
-Yield AddCounts(const TaskRun& task) {
+Yield AddCounts(const RunningTask& task) {
   return YieldOf(
       Product{{Selection::COUNTS, KeyedRows(task.input() ? task.input() : ListCounts().ToBatch())}});
 }
@@ -50,7 +50,7 @@ void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool 
     adding.set_keeping(Step::IN_MEMORY);
     adding.set_urgency(is_rarely_needed ? Step::ON_DEMAND : source.urgency());
   }
-  AddFinding(plan, kind, shares >= 2 ? first : after);
+  AddBroadcast(plan, kind, shares >= 2 ? first : after);
   if (is_early) plan.mutable_steps(first)->set_overlaps(reading);
 }
 
@@ -71,7 +71,7 @@ Need BaseRows(const TaskInPlan& task, Selection selection) {
   Need need = AllOf(task.plan, Step::READ_BASE, std::move(selection));
   if (task.plan.has_index())
     std::erase_if(need.tasks,
-                  [&](uint32_t chunk) { return !IndexNeedsChunk(task.plan, task.findings, chunk); });
+                  [&](uint32_t chunk) { return !IndexNeedsChunk(task.plan, task.broadcasts, chunk); });
   return need;
 }
 

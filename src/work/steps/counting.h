@@ -5,10 +5,10 @@
 
 namespace nearjoin {
 
-// Adds a finding of that kind, which gets the counts of the `rows` that the step `reading` sorts into lists.
-// If it is early, it has only those of the first tasks.
+// Adds a broadcast of that kind, which gets the counts of the `rows` that the step `reading` sorts into
+// lists. If it is early, it has only those of the first tasks.
 void AddDeal(Plan& plan, Step::Kind kind, uint32_t reading, uint64_t rows, bool is_early = false);
-// The needs of that finding.
+// The needs of that broadcast.
 std::vector<Need> CountsFor(const TaskInPlan& task);
 // Selects from every chunk of the base that the job reads.
 Need BaseRows(const TaskInPlan& task, Selection selection);

@@ -16,7 +16,7 @@ namespace {
 // Stripes need not wait for the queries to be counted, so their early deal comes first.
 void AddFirstDeals(Plan& plan) {
   if (StripesAreGathered(plan) && plan.layout().deals_early()) {
-    plan.layout().deals_by_sample() ? void(AddFinding(plan, Step::DEAL_EARLY))
+    plan.layout().deals_by_sample() ? void(AddBroadcast(plan, Step::DEAL_EARLY))
                                     : AddDeal(plan, Step::DEAL_EARLY, *FindStep(plan, Step::READ_BASE),
                                               RowsToRead(plan.base()), /*is_early=*/true);
     if (RoutesAhead(plan)) plan.mutable_steps()->rbegin()->add_after(*FindStep(plan, Step::READ_QUERIES));
@@ -25,7 +25,7 @@ void AddFirstDeals(Plan& plan) {
 }
 
 void AddFinalDeal(Plan& plan) {
-  if (StripesAreRuns(plan)) AddFinding(plan, Step::DEAL_BASE);
+  if (StripesAreRuns(plan)) AddBroadcast(plan, Step::DEAL_BASE);
   if (StripesAreGathered(plan))
     AddDeal(plan, Step::DEAL_BASE, *FindStep(plan, Step::READ_BASE), RowsToRead(plan.base()));
 }
@@ -43,7 +43,7 @@ std::vector<Need> EarlyNeeds(const TaskInPlan& task) {
 // The final deal, or what it needs after these inputs.
 std::variant<StoredDeal, std::vector<Need>> DealFinally(const TaskInPlan& task,
                                                         std::span<const Batch> inputs) {
-  if (const auto& early = task.findings.early_deal) {
+  if (const auto& early = task.broadcasts.early_deal) {
     if (inputs.empty()) return std::vector{BaseRows(task, early->SelectRuns(Selection::EARLY_TALLIES))};
     const auto tallies = ListCounts::In(inputs[0]);
     if (StripesFit(task.plan.layout(), *early, tallies)) return early->Tallied(tallies);
@@ -52,7 +52,7 @@ std::variant<StoredDeal, std::vector<Need>> DealFinally(const TaskInPlan& task,
   }
   if (inputs.empty()) return CountsFor(task);
   const Deal deal(
-      DealByCounts(task.plan.layout(), ListCounts::In(inputs[0]), task.findings.early_deal.get()));
+      DealByCounts(task.plan.layout(), ListCounts::In(inputs[0]), task.broadcasts.early_deal.get()));
   if (inputs.size() == 1) return WithLoads(task.plan, {BaseRows(task, deal.SelectRuns(Selection::TALLIES))});
   return deal.Tallied(ListCounts::In(inputs[1]));
 }
@@ -63,36 +63,36 @@ std::vector<Need> NeedsAfter(const TaskInPlan& task, const std::vector<Batch>& i
   return std::holds_alternative<StoredDeal>(next) ? std::vector<Need>() : std::get<1>(std::move(next));
 }
 
-StoredDeal NewDeal(const TaskRun& task) {
+StoredDeal NewDeal(const RunningTask& task) {
   if (task.step.kind() == Step::DEAL_BASE) return std::get<StoredDeal>(DealFinally(task, task.inputs));
   if (!task.plan.layout().deals_by_sample())
-    return DealEarly(task.plan, task.findings, ListCounts::In(task.input()));
+    return DealEarly(task.plan, task.broadcasts, ListCounts::In(task.input()));
   NoteShortcut("deal by sample");
-  return DealBySample(task.plan, task.findings.lists());
+  return DealBySample(task.plan, task.broadcasts.lists());
 }
 
 // A deal that is known may be from an earlier job, so its loads are predicted anew for this job's queries.
-Yield DealBase(const TaskRun& task) {
+Yield DealBase(const RunningTask& task) {
   const Plan& plan = task.plan;
-  const Findings& findings = task.findings;
-  const Deal deal(StripesAreRuns(plan)            ? DealOfRuns(plan, findings.lists())
-                  : task.known() && !task.input() ? findings.base_deal->stored()
+  const Broadcasts& broadcasts = task.broadcasts;
+  const Deal deal(StripesAreRuns(plan)            ? DealOfRuns(plan, broadcasts.lists())
+                  : task.known() && !task.input() ? broadcasts.base_deal->stored()
                                                   : NewDeal(task));
   // In a plain exact join every query visits every stripe, so the loads are equal.
   const bool is_uneven = plan.has_approx() || !plan.spec().match_on().empty();
   const bool is_weighed =
-      task.input() && findings.early_deal && findings.early_deal->NameOfCuts() == deal.NameOfCuts();
+      task.input() && broadcasts.early_deal && broadcasts.early_deal->NameOfCuts() == deal.NameOfCuts();
   if (deal.stored().parts() == 0 || !is_uneven || is_weighed || plan.fleet().workers() == 1)
     return YieldOf(deal.stored());
   const ListCounts routed = ListCounts::In(RoutesAhead(plan) && task.input() ? task.inputs.back() : nullptr);
-  const std::vector<float> loads = routed.rows.empty() && findings.query_deal
-                                       ? LoadsByCounts(deal, *findings.query_deal)
-                                       : LoadsByRoutes(deal, findings.lists(), routed);
+  const std::vector<float> loads = routed.rows.empty() && broadcasts.query_deal
+                                       ? LoadsByCounts(deal, *broadcasts.query_deal)
+                                       : LoadsByRoutes(deal, broadcasts.lists(), routed);
   Receipt receipt;
   receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
   if (plan.has_approx()) *receipt.mutable_stripe_order() = deal.stored().part_of_run();
-  if (plan.has_approx() && findings.query_deal) {
-    const auto homes = task.needs.queries().HomeStripes(*findings.query_deal, deal);
+  if (plan.has_approx() && broadcasts.query_deal) {
+    const auto homes = task.needs.queries().HomeStripes(*broadcasts.query_deal, deal);
     receipt.mutable_home_stripes()->Assign(homes.begin(), homes.end());
   }
   return YieldOf(deal.stored(), std::move(receipt));
@@ -113,7 +113,8 @@ Family DealingSteps() {
   return family;
 }
 
-// Findings arrive in the order of their steps, so those that need not wait for the last read come before it.
+// Broadcasts arrive in the order of their steps, so those that need not wait for the last read come before
+// it.
 Family TallySteps() { return {AddFinalDeal, {}}; }
 
 }  // namespace nearjoin

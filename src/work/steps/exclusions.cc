@@ -19,7 +19,7 @@ void AddExclusions(Plan& plan) {
   KeepProducts(plan, routing, keeping);
 }
 
-Yield ReadExclusions(const TaskRun& task) {
+Yield ReadExclusions(const RunningTask& task) {
   const Rows pairs = ReadRows(task.work.store(), task.plan.exclusions(),
                               task.plan.exclusion_ranges(static_cast<int>(task.index)));
   Yield yield = YieldOf(ExclusionsByQueryId(pairs));
@@ -33,7 +33,7 @@ std::vector<Need> QueriesAndPairs(const TaskInPlan& task) {
                         task.plan.bounds().partition_exclusion_bytes())};
 }
 
-Yield Route(const TaskRun& task) {
+Yield Route(const RunningTask& task) {
   return YieldOf(RouteExclusions(task.plan, *task.input(0), *task.input(1)));
 }
 

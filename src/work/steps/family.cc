@@ -5,13 +5,13 @@
 namespace nearjoin {
 
 Batch TaskInPlan::known() const {
-  const auto found = findings.rows.find(step.kind());
-  return found != findings.rows.end() && !plan.has_index() ? found->second : nullptr;
+  const auto found = broadcasts.rows.find(step.kind());
+  return found != broadcasts.rows.end() && !plan.has_index() ? found->second : nullptr;
 }
 
 Yield YieldOf(Product product, Receipt receipt) {
   return {std::move(receipt),
-          [product = std::move(product)](const Findings& /*findings*/) { return product; }};
+          [product = std::move(product)](const Broadcasts& /*broadcasts*/) { return product; }};
 }
 
 Yield YieldOf(const Batch& rows, Receipt receipt) {
@@ -35,7 +35,7 @@ std::vector<Need> ThoseWithTasks(std::vector<Need> needs) {
   return needs;
 }
 
-StepNumber LastFinding(const Plan& plan) {
+StepNumber LastBroadcast(const Plan& plan) {
   return FindLastStep(plan, [](const Step& step) { return step.keeping() == Step::FINDING; });
 }
 
@@ -61,8 +61,8 @@ Step& AddReading(Plan& plan, Step::Kind kind, uint32_t tasks, Step::Keeping keep
   return step;
 }
 
-Step& AddFinding(Plan& plan, Step::Kind kind, StepNumber after) {
-  Step& step = AddStep(plan, kind, 1, {after, LastFinding(plan)});
+Step& AddBroadcast(Plan& plan, Step::Kind kind, StepNumber after) {
+  Step& step = AddStep(plan, kind, 1, {after, LastBroadcast(plan)});
   step.set_keeping(Step::FINDING);
   return step;
 }

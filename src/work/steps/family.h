@@ -18,11 +18,11 @@ struct TaskInPlan {
   const Plan& plan;
   const Needs& needs;
   const Task& id;
-  const Findings& findings;
+  const Broadcasts& broadcasts;
   const Step& step = StepAt(plan, id.step());
   const uint32_t index = id.index();
 
-  // The step's finding, if this worker has it already, perhaps from an earlier job. The task then needs
+  // The step's broadcast, if this worker has it already, perhaps from an earlier job. The task then needs
   // nothing.
   Batch known() const;
   // The same share of the table's keys for each task.
@@ -30,7 +30,7 @@ struct TaskInPlan {
 };
 
 // It ends with the task's run, so Yield::make_product must not refer to it. See Work::Run.
-struct TaskRun : TaskInPlan {
+struct RunningTask : TaskInPlan {
   const Work& work;
   const std::vector<Batch>& inputs;
   uint64_t attempt;
@@ -42,8 +42,8 @@ struct TaskRun : TaskInPlan {
 
 Yield YieldOf(Product product, Receipt receipt = {});
 Yield YieldOf(const Batch& rows, Receipt receipt = {});
-inline Yield YieldOf(const google::protobuf::Message& finding, Receipt receipt = {}) {
-  return YieldOf(BytesProduct(finding.SerializeAsString()), std::move(receipt));
+inline Yield YieldOf(const google::protobuf::Message& broadcast, Receipt receipt = {}) {
+  return YieldOf(BytesProduct(broadcast.SerializeAsString()), std::move(receipt));
 }
 
 void IgnoringErrors(const std::function<void()>& calls);
@@ -62,12 +62,12 @@ inline constexpr double kReadSeconds = 0.05;
 
 inline Step::Keeping KeepingOf(bool on_scratch) { return on_scratch ? Step::ON_SCRATCH : Step::IN_MEMORY; }
 inline uint32_t NewestStep(const Plan& plan) { return plan.steps_size() - 1; }
-StepNumber LastFinding(const Plan& plan);
+StepNumber LastBroadcast(const Plan& plan);
 
 Step& AddStep(Plan& plan, Step::Kind kind, uint32_t tasks, std::initializer_list<StepNumber> after = {});
 Step& AddReading(Plan& plan, Step::Kind kind, uint32_t tasks, Step::Keeping keeping, StepNumber after = {});
-// Workers take findings in the order of their steps, so each comes after the one before.
-Step& AddFinding(Plan& plan, Step::Kind kind, StepNumber after = {});
+// Workers take broadcasts in the order of their steps, so each comes after the one before.
+Step& AddBroadcast(Plan& plan, Step::Kind kind, StepNumber after = {});
 void KeepProducts(const Plan& plan, Step& step, Step::Keeping keeping);
 
 }  // namespace nearjoin

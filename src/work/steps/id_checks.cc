@@ -16,7 +16,7 @@ std::vector<Need> ShareOfIds(const TaskInPlan& task) {
   return {AllOf(task.plan, Step::READ_QUERIES, task.Share(Selection::IDS))};
 }
 
-Yield CheckIds(const TaskRun& task) {
+Yield CheckIds(const RunningTask& task) {
   RequireUniqueIds(task.work.store(), task.plan, *task.input());
   return {};
 }

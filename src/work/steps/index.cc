@@ -39,13 +39,13 @@ void AddBuild(Plan& plan) {
                            BytesToWriteRun(plan) * kRunSecondsPerByte / plan.fleet().threads());
 }
 
-Yield CopyTheLists(const TaskRun& task) {
+Yield CopyTheLists(const RunningTask& task) {
   Yield yield;
-  CopyLists(task.plan, task.findings.trained->stored(), task.work.store(), yield.receipt);
+  CopyLists(task.plan, task.broadcasts.trained->stored(), task.work.store(), yield.receipt);
   return yield;
 }
 
-Yield DigestBase(const TaskRun& task) {
+Yield DigestBase(const RunningTask& task) {
   if (!IsNewChunk(task.plan, task.index)) return YieldOf(Product());
   Receipt receipt;
   const Rows rows = task.work.RowsOfChunk(task.index, task.room, receipt);
@@ -54,7 +54,7 @@ Yield DigestBase(const TaskRun& task) {
   return YieldOf(std::move(product), std::move(receipt));
 }
 
-Yield DigestRun(const TaskRun& task) {
+Yield DigestRun(const RunningTask& task) {
   Receipt receipt;
   const Batch digests = DigestsOfRun(task.plan, task.index, task.work.built_files(), task.work.store(),
                                      *receipt.mutable_counters());
@@ -68,7 +68,7 @@ std::vector<Need> Digests(const TaskInPlan& task) {
   return ThoseWithTasks({AllOf(task.plan, Step::DIGEST_RUN, partition), std::move(of_base)});
 }
 
-Yield MatchRows(const TaskRun& task) {
+Yield MatchRows(const RunningTask& task) {
   const Verdicts verdicts = MatchDigests(task.plan, task.input(0), task.input(1));
   return YieldOf(Product{{Selection::NEW_ROWS, KeyedRows(verdicts.new_rows)},
                          {Selection::MOVED_ROWS, KeyedRows(verdicts.moved_rows)}});
@@ -79,15 +79,15 @@ Need VerdictsFor(const TaskInPlan& task, Selection::Table table) {
 }
 
 std::vector<Need> DigestedChunk(const TaskInPlan& task) {
-  if (!MatchesRows(task.plan, task.findings) || !IsNewChunk(task.plan, task.index)) return {};
+  if (!MatchesRows(task.plan, task.broadcasts) || !IsNewChunk(task.plan, task.index)) return {};
   return {VerdictsFor(task, Selection::NEW_ROWS),
           {*FindStep(task.plan, Step::DIGEST_BASE), {task.index}, SelectRange(Selection::ROWS)}};
 }
 
-Yield ReadNewRows(const TaskRun& task) {
+Yield ReadNewRows(const RunningTask& task) {
   const Plan& plan = task.plan;
   // A refresh that keeps the earlier index's runs does not read the files that they already cover.
-  if (!IndexNeedsChunk(plan, task.findings, task.index)) return YieldOf(Product());
+  if (!IndexNeedsChunk(plan, task.broadcasts, task.index)) return YieldOf(Product());
   Receipt receipt;
   const Batch digested = task.input(1);
   Rows rows = digested ? Rows{DropColumns(digested, digested->num_columns() - 1, 1)}
@@ -100,8 +100,8 @@ Yield ReadNewRows(const TaskRun& task) {
   }
   const Batch sums = SumsByFile(plan, rows.positions());
   if (task.input()) rows = NewRows(rows, *task.input());
-  return {std::move(receipt), [&plan, &work = task.work, rows, sums](const Findings& findings) {
-            const Batch listed = work.Listed(rows, findings);
+  return {std::move(receipt), [&plan, &work = task.work, rows, sums](const Broadcasts& broadcasts) {
+            const Batch listed = work.Listed(rows, broadcasts);
             Product product = WithCounts(listed);
             product.emplace(Selection::FILE_SUMS, sums);
             if (plan.index().keeps_lists()) product.emplace(Selection::SAMPLE, SampleOfNewRows(plan, listed));
@@ -116,24 +116,24 @@ std::vector<Need> CountsAndSums(const TaskInPlan& task) {
   return ThoseWithTasks(std::move(needs));
 }
 
-Yield DealRuns(const TaskRun& task) {
+Yield DealRuns(const RunningTask& task) {
   Receipt receipt;
-  const StoredDeal runs = CutRuns(task.plan, task.findings, task.inputs, task.work.resources(), receipt);
+  const StoredDeal runs = CutRuns(task.plan, task.broadcasts, task.inputs, task.work.resources(), receipt);
   return YieldOf(runs, std::move(receipt));
 }
 
 std::vector<Need> RowsOfRun(const TaskInPlan& task) {
-  const Selection keys = task.findings.base_deal->SelectPart(task.index);
+  const Selection keys = task.broadcasts.base_deal->SelectPart(task.index);
   std::vector<Need> needs = ThoseWithTasks({BaseRows(task, keys)});
   if (task.index >= RunsOf(task.plan)) return keys.ranges().empty() ? std::vector<Need>() : needs;
-  if (MatchesRows(task.plan, task.findings))
+  if (MatchesRows(task.plan, task.broadcasts))
     needs.insert(needs.begin(), VerdictsFor(task, Selection::MOVED_ROWS));
   return needs;
 }
 
-Yield WriteTheRun(const TaskRun& task) {
+Yield WriteTheRun(const RunningTask& task) {
   Yield yield;
-  WriteRun(task.plan, task.index, task.findings, task.inputs, task.attempt, task.work.built_files(),
+  WriteRun(task.plan, task.index, task.broadcasts, task.inputs, task.attempt, task.work.built_files(),
            task.work.store(), yield.receipt, task.room.is_of_free_memory());
   return yield;
 }

@@ -32,26 +32,26 @@ void AddAnswering(Plan& plan, Step::Kind kind, uint32_t chunks, uint64_t queries
 
 void AddQuarter(Plan& plan) {
   if (!plan.layout().answers_at_readers()) return;
-  if (plan.heritage().has_calibration()) return void(AddFinding(plan, Step::CALIBRATE));
+  if (plan.heritage().has_calibration()) return void(AddBroadcast(plan, Step::CALIBRATE));
   const uint64_t sampled = ExpectedSampleSize(plan);
   const uint64_t held_out = sampled / kQueriesPerHeldOut;
-  AddFinding(plan, Step::SHARE_SAMPLE, FindStep(plan, Step::READ_QUERIES));
+  AddBroadcast(plan, Step::SHARE_SAMPLE, FindStep(plan, Step::READ_QUERIES));
   AddAnswering(plan, Step::ANSWER_QUARTER, ChunksOfQuarter(plan), sampled - held_out, std::nullopt);
-  AddFinding(plan, Step::CALIBRATE, NewestStep(plan));
+  AddBroadcast(plan, Step::CALIBRATE, NewestStep(plan));
   const uint32_t on_quarter = *FindStep(plan, Step::ANSWER_QUARTER);
   plan.mutable_steps(static_cast<int>(on_quarter))->set_needed_until(NewestStep(plan));
   AddAnswering(plan, Step::ANSWER_HELD_OUT, plan.chunks_size(), held_out, on_quarter);
 }
 
-Yield ShareSample(const TaskRun& task) {
+Yield ShareSample(const RunningTask& task) {
   const Batch sample = Take(task.input(), ToArray(OrderOf(KeysOf(*task.input()))));
   const Batch bare = DropColumns(sample, Rows::kOthers, sample->num_columns() - 1 - Rows::kOthers);
   return YieldOf(BytesProduct(SealBatch(bare, /*identity=*/0)));
 }
 
 // The sampled queries of a step that answers, or those of them whose keys are in the range.
-Rows QueriesOf(const TaskRun& task, const Step& answering, const Selection& keys) {
-  const Batch some = KeyedRows(task.findings.sample).Select(keys);
+Rows QueriesOf(const RunningTask& task, const Step& answering, const Selection& keys) {
+  const Batch some = KeyedRows(task.broadcasts.sample).Select(keys);
   return {Pick(some, WhichAre(answering.kind() == Step::ANSWER_HELD_OUT, task.plan, KeysOf(*some)))};
 }
 
@@ -63,15 +63,15 @@ std::vector<Need> RowsOfChunk(const TaskInPlan& task) {
   return {{*FindStep(task.plan, Step::READ_BASE), {task.index}, SelectRange(Selection::ROWS)}};
 }
 
-Yield AnswerOnChunk(const TaskRun& task) {
+Yield AnswerOnChunk(const RunningTask& task) {
   NoteShortcut("quarter at the readers");
   const Rows queries = QueriesOf(task, task.step, SelectRange(Selection::ROWS));
   const Batch found = task.work.chunk_answers(task.step.kind())
-                          .Find(task.plan, task.findings, queries, NeighboursIn(task.plan, task.step),
+                          .Find(task.plan, task.broadcasts, queries, NeighboursIn(task.plan, task.step),
                                 task.input(), task.work.pool());
   Receipt receipt;
   receipt.mutable_counters()->set_pairs(queries.size() * task.input()->num_rows() /
-                                        (task.findings.spiller ? 2 : 1));
+                                        (task.broadcasts.spiller ? 2 : 1));
   return YieldOf(found, std::move(receipt));
 }
 
@@ -80,7 +80,7 @@ Need AnswersOfChunks(const TaskInPlan& task) {
                SelectShare(Selection::ROWS, task.index, task.step.tasks(), LastSampleKey(task.plan)));
 }
 
-Yield MergeAnswers(const TaskRun& task) {
+Yield MergeAnswers(const RunningTask& task) {
   const Need need = AnswersOfChunks(task);
   const Step& answering = StepAt(task.plan, need.step);
   return YieldOf(AnswersOf(task.plan, MergeChunkAnswers(QueriesOf(task, answering, need.selection),

@@ -59,7 +59,7 @@ Batch ThoseAnswered(const Plan& plan, const Batch& queries, bool are_answered) {
 }
 
 // The stored keys only save time, so their errors are ignored.
-Batch ListedQueries(const Work& work, const Rows& queries, uint32_t range, const Findings& findings,
+Batch ListedQueries(const Work& work, const Rows& queries, uint32_t range, const Broadcasts& broadcasts,
                     bool is_at_risk) {
   const Plan& plan = work.plan();
   const std::string url = WaypointFile(plan, Hash(plan.run_id(), range));
@@ -69,7 +69,7 @@ Batch ListedQueries(const Work& work, const Rows& queries, uint32_t range, const
     const auto keys = KeysOf(*stored);
     return WithKeys(queries.batch, {keys.begin(), keys.end()});
   }
-  Batch listed = WithListKeys(plan, queries, Columns::OfQueries(plan.spec()), findings, work.pool());
+  Batch listed = WithListKeys(plan, queries, Columns::OfQueries(plan.spec()), broadcasts, work.pool());
   const Batch keys = DropColumns(listed, 0, listed->num_columns() - 1);
   if (is_at_risk) IgnoringErrors([&] { work.store().PutUnsynced(url, SealBatch(keys, Hash(url))); });
   return listed;
@@ -80,7 +80,7 @@ Batch ByPosition(const Rows& queries) {
   return WithKeys(queries.batch, {positions.begin(), positions.end()});
 }
 
-Yield ReadQueries(const TaskRun& task) {
+Yield ReadQueries(const RunningTask& task) {
   const Plan& plan = task.plan;
   Receipt receipt;
   const Rows queries = ReadAndList(task.work.store(), task.room, plan, plan.queries(),
@@ -89,10 +89,10 @@ Yield ReadQueries(const TaskRun& task) {
   const bool wants_answered = task.step.keeping() == Step::IN_STORE;
   if (wants_answered) receipt.Clear();  // The first reading has counted them.
   const auto make_product = [=, &plan, &work = task.work, range = task.index,
-                             is_at_risk = task.is_at_risk](const Findings& findings) {
+                             is_at_risk = task.is_at_risk](const Broadcasts& broadcasts) {
     Product product;
     if (plan.layout().groups_queries()) {
-      product = WithCounts(ListedQueries(work, queries, range, findings, is_at_risk));
+      product = WithCounts(ListedQueries(work, queries, range, broadcasts, is_at_risk));
     } else {
       product.emplace(Selection::ROWS, ByPosition(queries));
     }
@@ -108,7 +108,7 @@ Yield ReadQueries(const TaskRun& task) {
     if (RoutesAhead(plan)) {
       const Batch listed = product.at(Selection::ROWS).rows();
       product.emplace(Selection::LOADS,
-                      RouteAhead(plan, findings, listed, MostProbes(plan), work.pool()).ToBatch());
+                      RouteAhead(plan, broadcasts, listed, MostProbes(plan), work.pool()).ToBatch());
     }
     if (plan.layout().streamed() == QUERY_TABLE) product.erase(Selection::ROWS);
     return product;
@@ -118,7 +118,7 @@ Yield ReadQueries(const TaskRun& task) {
 }
 
 // The receipt names the deal. It must be the one whose blocks are inherited.
-Yield DealQueries(const TaskRun& task) {
+Yield DealQueries(const RunningTask& task) {
   Batch deal = task.known();
   if (task.input()) {
     const uint32_t blocks = StepAt(task.plan, *FindStep(task.plan, Step::SCORE)).tasks();
@@ -132,15 +132,15 @@ Yield DealQueries(const TaskRun& task) {
   Require(earlier == 0 || earlier == receipt.deal_name(),
           "a revision to cut the queries as the plan that it inherits from");
   if (StoredDeal stored;
-      task.findings.early_deal && RoutesAhead(task.plan) && stored.ParseFromString(BytesIn(*deal))) {
-    const auto homes = task.needs.queries().HomeStripes(Deal(std::move(stored)), *task.findings.early_deal);
+      task.broadcasts.early_deal && RoutesAhead(task.plan) && stored.ParseFromString(BytesIn(*deal))) {
+    const auto homes = task.needs.queries().HomeStripes(Deal(std::move(stored)), *task.broadcasts.early_deal);
     receipt.mutable_home_stripes()->Assign(homes.begin(), homes.end());
   }
   return YieldOf(deal, std::move(receipt));
 }
 
 std::vector<Need> QueriesOfBundle(const TaskInPlan& task) {
-  const Deal& deal = *task.findings.query_deal;
+  const Deal& deal = *task.broadcasts.query_deal;
   const std::vector<uint32_t> bundles = deal.Bundle(task.step.tasks());
   return {AllOf(task.plan, Step::READ_QUERIES,
                 deal.SelectParts([&](uint32_t group) { return bundles[group] == task.index; }))};
@@ -153,7 +153,7 @@ void AddQueryDeal(Plan& plan) {
   if (layout.groups_queries())
     AddDeal(plan, Step::DEAL_QUERIES, *FindStep(plan, Step::READ_QUERIES), RowsToRead(plan.queries()));
   if (layout.query_bundles() > 0 && BlocksOf(plan) > 2 * layout.query_bundles()) {
-    Step& bundling = AddStep(plan, Step::BUNDLE_QUERIES, layout.query_bundles(), {LastFinding(plan)});
+    Step& bundling = AddStep(plan, Step::BUNDLE_QUERIES, layout.query_bundles(), {LastBroadcast(plan)});
     bundling.set_tasks_per_worker(1);
     KeepProducts(plan, bundling, Step::ON_SCRATCH);
   }
@@ -172,18 +172,18 @@ BlockQueries::BlockQueries(const Plan& plan) : plan_(plan), first_blocks_(FirstB
   }
 }
 
-Need BlockQueries::Of(const Step& step, uint32_t block, const Findings& findings) const {
+Need BlockQueries::Of(const Step& step, uint32_t block, const Broadcasts& broadcasts) const {
   const uint32_t reading = *FindStep(plan_, Step::READ_QUERIES);
   if (step.kind() == Step::ANSWER_SAMPLE)
     return AllOf(plan_, reading, SelectShare(Selection::SAMPLE, block, step.tasks(), LastSampleKey(plan_)));
   if (plan_.layout().groups_queries()) {
-    Selection keys = findings.query_deal->SelectPart(group_of_block_[block]);
+    Selection keys = broadcasts.query_deal->SelectPart(group_of_block_[block]);
     if (!keys.ranges().empty() && IsAnswered(plan_, keys.ranges(0).first()))
       return AllOf(plan_, FindLastStep(plan_, Step::READ_QUERIES), std::move(keys));
     const auto bundling = FindStep(plan_, Step::BUNDLE_QUERIES);
     if (!bundling) return AllOf(plan_, reading, std::move(keys));
     const uint32_t bundle =
-        findings.query_deal->Bundle(StepAt(plan_, *bundling).tasks())[group_of_block_[block]];
+        broadcasts.query_deal->Bundle(StepAt(plan_, *bundling).tasks())[group_of_block_[block]];
     return {*bundling, {bundle}, std::move(keys)};
   }
   const auto number =
@@ -225,7 +225,7 @@ Family QuerySteps() {
             .run = DealQueries,
             .runs_if_known = true},
            {Step::BUNDLE_QUERIES, "bundling the queries", QueriesOfBundle,
-            [](const TaskRun& task) { return YieldOf(task.input()); }}}};
+            [](const RunningTask& task) { return YieldOf(task.input()); }}}};
 }
 
 }  // namespace nearjoin

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "exchange/product.h"
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 
 namespace nearjoin {
 
@@ -18,7 +18,7 @@ class BlockQueries {
   // The plan outlives it.
   explicit BlockQueries(const Plan& plan);
 
-  Need Of(const Step& step, uint32_t block, const Findings& findings) const;
+  Need Of(const Step& step, uint32_t block, const Broadcasts& broadcasts) const;
   // The stripe with the middle of each block, and then of each bundle.
   std::vector<uint32_t> HomeStripes(const Deal& queries, const Deal& base) const;
 

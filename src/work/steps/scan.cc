@@ -51,7 +51,7 @@ ReaderAnswers AnswersAt(const Batch& rows, int64_t row) {
 }
 
 // Takes all the queries to the chunks of one of the scan's tasks. `take` gets a block and some of its rows.
-Receipt MeetChunks(const TaskRun& task, uint32_t scan, const RunningAnswers& running,
+Receipt MeetChunks(const RunningTask& task, uint32_t scan, const RunningAnswers& running,
                    const std::function<void(uint32_t, const Answers&)>& take) {
   const Work& work = task.work;
   const Plan& plan = task.plan;
@@ -61,9 +61,9 @@ Receipt MeetChunks(const TaskRun& task, uint32_t scan, const RunningAnswers& run
     const Rows rows = work.RowsOfChunk(chunk, task.room, receipt);
     Require(!TakesEveryRow(plan) || rows.size() == plan.chunks(static_cast<int>(chunk)).count(),
             "a chunk to have all its rows");
-    const auto stripe = work.BuildStripe(nullptr, task.findings, 0, {HeldRows(rows.batch)}).stripe;
+    const auto stripe = work.BuildStripe(nullptr, task.broadcasts, 0, {HeldRows(rows.batch)}).stripe;
     const auto score = [&, &counters = *receipt.mutable_counters()](const TileInput& tile) {
-      Scored scored = work.Score(*stripe, task.findings, Step::SCORE, tile);
+      Scored scored = work.Score(*stripe, task.broadcasts, Step::SCORE, tile);
       counters.set_pairs(counters.pairs() + scored.pairs);
       counters.set_tiles(counters.tiles() + 1);
       return std::move(scored.candidates);
@@ -76,7 +76,7 @@ Receipt MeetChunks(const TaskRun& task, uint32_t scan, const RunningAnswers& run
 
 // In a long job, or where workers keep being lost, a task saves what it found unless that is much. Its next
 // run then reads no chunk. That only saves time, so errors are ignored.
-Yield Scan(const TaskRun& task) {
+Yield Scan(const RunningTask& task) {
   const Work& work = task.work;
   const Plan& plan = task.plan;
   RunningAnswers& running = work.running_answers();
@@ -168,12 +168,12 @@ std::vector<Need> NextReaders(const TaskInPlan& task, const std::vector<Batch>& 
 }
 
 // The block is written in sets of queries that fit. Without deposits, that is one.
-Yield WriteAnswers(const TaskRun& task) {
+Yield WriteAnswers(const RunningTask& task) {
   const Work& work = task.work;
   const Plan& plan = task.plan;
   Heard heard(task, task.inputs);
   Require(heard.unmet.empty(), "each query to meet all of the base that it must");
-  MakePartition(plan, task.findings)->RequireWhole();
+  MakePartition(plan, task.broadcasts)->RequireWhole();
   const Batch queries = OpenBlock(plan, ScanOf(plan), {}, {}, task.inputs, work.pool()).queries.batch;
   const auto find_again = [&](const Deposit& deposit, const Deposit::Piece& piece) {
     RunningAnswers again(plan, work.store());
@@ -189,7 +189,7 @@ Yield WriteAnswers(const TaskRun& task) {
   for (uint32_t first = 0, most = queries->num_rows(); most > 0 && !yield.receipt.has_refusal();) {
     const Candidates best = all.BestOfSome(first, most);
     const Block block{{queries->Slice(first, static_cast<int64_t>(best.queries()))}, best};
-    AddAnswers(yield.receipt, CloseBlock(work, task.id, block, task.findings).receipt);
+    AddAnswers(yield.receipt, CloseBlock(work, task.id, block, task.broadcasts).receipt);
     for (ResultSlice::Cursor from; from.query < best.queries();) {
       const ResultSlice slice = CutSlice(plan, task.step, block, from);
       if (slice.queries.empty()) break;

@@ -43,7 +43,7 @@ void AddBranchSteps(Plan& plan, uint32_t branches, uint64_t sample_bytes, double
 void AddTraining(Plan& plan) {
   if (!plan.has_index() && (ListsOf(plan) == 0 || ListsAreKeys(plan))) return;
   if (IndexWithLists(plan) != nullptr || plan.index().keeps_lists())
-    return AddFinding(plan, Step::TRAIN).set_activity("reading the index's lists");
+    return AddBroadcast(plan, Step::TRAIN).set_activity("reading the index's lists");
   Step& sampling = AddReading(plan, Step::SAMPLE_BASE, SampleTasks(plan), Step::IN_MEMORY);
   sampling.set_products_per_worker(0);
   if (StripesAreListed(plan)) sampling.set_urgency(Step::UNLESS_WARM);
@@ -53,7 +53,7 @@ void AddTraining(Plan& plan) {
   const double seconds = kReadSeconds + bytes * kTrainSecondsPerByte / plan.fleet().threads() /
                                             (is_shared ? kBranchTasksInTraining : 1);
   if (is_shared) AddBranchSteps(plan, branches, bytes, seconds);
-  AddFinding(plan, Step::TRAIN, NewestStep(plan)).set_task_seconds(seconds);
+  AddBroadcast(plan, Step::TRAIN, NewestStep(plan)).set_task_seconds(seconds);
   // The plan counts on the sample's memory for the stripes.
   for (uint32_t step = *FindStep(plan, Step::SAMPLE_BASE); step < NewestStep(plan); ++step)
     plan.mutable_steps(static_cast<int>(step))->set_needed_until(NewestStep(plan));
@@ -75,11 +75,11 @@ Need RowsOfBranch(const TaskInPlan& task) {
       *FindStep(task.plan, Step::GROW_BRANCHES), {task.index}, SelectBranch(task.index, Selection::SAMPLE)};
 }
 
-StoredLists EarlierLists(const TaskRun& task) {
+StoredLists EarlierLists(const RunningTask& task) {
   return ReadLists(task.work.store(), task.plan.index().earlier_lists_url());
 }
 
-Yield LearnLists(const TaskRun& task) {
+Yield LearnLists(const RunningTask& task) {
   Receipt receipt;
   TrainedLists trained;
   if (task.plan.index().keeps_lists()) {
@@ -123,11 +123,11 @@ std::vector<Need> TrainingNeeds(const TaskInPlan& task) {
   }
 }
 
-Yield ReadSample(const TaskRun& task) {
+Yield ReadSample(const RunningTask& task) {
   return YieldOf(SampleProduct(task.plan, ReadBaseSample(task.work.store(), task.plan, task.index)));
 }
 
-Yield RunBranch(const TaskRun& task) {
+Yield RunBranch(const RunningTask& task) {
   return YieldOf(
       RunBranchStep(task.plan, task.id, task.inputs, [&] { return EarlierLists(task); }, task.work.pool()));
 }

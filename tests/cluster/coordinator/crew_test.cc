@@ -45,12 +45,12 @@ TEST_F(CrewTest, AWorkerThatFailsSitsOutUntilItRestarts) {
 TEST_F(CrewTest, ASmallWorkerOfAnotherJobIsNamedIfItHasBeenIdle) {
   withheld = "a";
   says["a"].set_memory_bytes(1);
-  says["a"].set_run_id("another");
+  says["a"].set_plan_id("another");
   MembersAt(1);
   EXPECT_EQ(CauseOf("a"), "");
-  says["a"].clear_run_id();
+  says["a"].clear_plan_id();
   MembersAt(2);
-  says["a"].set_run_id("another");
+  says["a"].set_plan_id("another");
   MembersAt(3);
   EXPECT_THAT(CauseOf("a"), HasSubstr("of memory"));
 }
@@ -72,7 +72,7 @@ TEST_F(CrewTest, AWorkerThatRestartsAgainIsNotSoundBeforeItsReview) {
 TEST_F(CrewTest, AFailedWorkerIsCalledBackIfOneOfThoseThatAreNeededIsHeldUp) {
   plan.mutable_layout()->set_fewest_workers(3);
   crew.NoteFailure("a", FailureOf("a repeated id"), kScoring);
-  says["a"].clear_run_id();
+  says["a"].clear_plan_id();
   EXPECT_THAT(MembersAt(1), ElementsAre("b", "c", "d"));
   says["d"].set_trouble_seconds(10);
   MembersAt(2);

@@ -57,7 +57,7 @@ Step StepOf(uint32_t tasks, Step::Keeping keeping) {
   return step;
 }
 
-TEST(Leases, ALargeFleetMakesAFindingOnTwoWorkersFromTheStart) {
+TEST(Leases, ALargeFleetMakesABroadcastOnTwoWorkersFromTheStart) {
   for (const uint32_t fleet : {8, 64}) {
     Leases leases(StepOf(1, Step::FINDING), fleet);
     leases.Open(0);

@@ -279,7 +279,7 @@ class LineupDeathsTest : public DeathsTest, public testing::WithParamInterface<i
  protected:
   void NameRun(int number) {
     plan.set_run_id(std::format("run{}", number));
-    for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_run_id(plan.run_id());
+    for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_plan_id(plan.run_id());
   }
 
   std::optional<int> DeathsOnTheTaskToFail() {
@@ -320,7 +320,7 @@ TEST_F(SchedulerTest, AKilledWorkersTaskGoesToAnotherWithinATick) {
   runtime.Close(lost);
   Beat();
   EXPECT_THAT(WhoHas({kReading, 0}), SizeIs(1));
-  EXPECT_EQ(OrdersFor(lost).run_id(), "");
+  EXPECT_EQ(OrdersFor(lost).plan_id(), "");
 }
 
 TEST_F(SchedulerTest, ASilentQuarterCostsOneChangeToTheRoutesAndNoSoundWorker) {
@@ -355,7 +355,7 @@ TEST_F(SchedulerTest, ASuspendedWorkerStandsByAndItsProductsServeAgainOnItsRetur
   Beat();
   says["d"].clear_garbled();
   EXPECT_TRUE(OrdersFor(keeper).stands_by());
-  EXPECT_EQ(OrdersFor(keeper).run_id(), plan.run_id());
+  EXPECT_EQ(OrdersFor(keeper).plan_id(), plan.run_id());
   EXPECT_EQ(Routes().KeeperOf(kReading, 0), nullptr);
   while (OrdersFor(keeper).stands_by()) Beat();
   EXPECT_EQ(*Routes().KeeperOf(kReading, 0), keeper);
@@ -449,7 +449,7 @@ TEST_F(SchedulerTest, ATaskOfTheOnlyWorkerThatCannotReachTheStoreGoesAtOnceToAno
 TEST_F(SchedulerTest, AFailedTaskIsTriedByTwoMoreAndFailsTheJobIfTheyAgree) {
   const Address first = WhoHas({kReading, 0}).at(0);
   Fail(first, {kReading, 0});
-  EXPECT_EQ(OrdersFor(first).run_id(), "");
+  EXPECT_EQ(OrdersFor(first).plan_id(), "");
   ASSERT_THAT(WhoHas({kReading, 0}), SizeIs(2));
   EXPECT_FALSE(scheduler->proposal());
   Fail(WhoHas({kReading, 0}).front(), {kReading, 0});
@@ -576,7 +576,7 @@ TEST_F(SchedulerTest, AWorkerThatIsAskedToStopFinishesItsTaskAndGetsNoOther) {
   EXPECT_TRUE(OrdersFor(leaving).winds_down());
   says[leaving].set_wound_down(true);
   Beat();
-  EXPECT_EQ(OrdersFor(leaving).run_id(), "");
+  EXPECT_EQ(OrdersFor(leaving).plan_id(), "");
 }
 
 }  // namespace

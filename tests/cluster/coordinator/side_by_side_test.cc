@@ -18,7 +18,7 @@ class SideBySideTest : public CoordinatorTest {
     // short.
     for (const Address& worker : workers) {
       world.at(worker).defects.tamper = [](Message& message) {
-        if (!message.heartbeat().run_id().starts_with("night")) return;
+        if (!message.heartbeat().plan_id().starts_with("night")) return;
         Clocks& clocks = *message.mutable_heartbeat()->mutable_clocks();
         clocks.set_computing(clocks.seconds());
         message.mutable_heartbeat()->mutable_counters()->clear_pairs();

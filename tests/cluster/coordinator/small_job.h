@@ -52,7 +52,7 @@ class FourWorkers : public testing::Test {
       heartbeat.set_build_generation(kBuildGeneration);
       heartbeat.set_incarnation(1);
       heartbeat.set_memory_bytes(plan.worker_bytes());
-      heartbeat.set_run_id(plan.run_id());
+      heartbeat.set_plan_id(plan.run_id());
       heartbeat.mutable_store();
     }
     HearAll();

@@ -18,7 +18,7 @@ class ElevatorTest : public Trio {
     plan.mutable_layout()->set_piece_rows(64);
     plan.mutable_layout()->set_coded_rows(1000);
     context.work = std::make_shared<Work>(plan, Resources{store, runtime.pool(), runtime.scratch(), nullptr});
-    elevator.emplace(context, relay.emplace(context, Findings()),
+    elevator.emplace(context, relay.emplace(context, Broadcasts()),
                      Elevator::Hooks{[this](uint32_t stripe) { return stripes.at(stripe); },
                                      [this](double /*seconds*/) { ++stops; },
                                      [this](const Error& /*error*/) { ++errors; }});
@@ -84,7 +84,7 @@ class ElevatorTest : public Trio {
 
   ScriptedRuntime runtime{"holder", store};
   JobContext context{runtime, "run", [] {}};
-  std::optional<FindingsRelay> relay;
+  std::optional<BroadcastRelay> relay;
   uint64_t offered = 0;
   int stops = 0;
   int errors = 0;

@@ -14,7 +14,7 @@ class HolderTest : public Trio {
 
   void Tell(TileKeys* (PeerMessage::*kind)(), uint32_t block) {
     Message message;
-    message.mutable_peer()->set_run_id(plan.run_id());
+    message.mutable_peer()->set_plan_id(plan.run_id());
     AddKey(*(message.mutable_peer()->*kind)(), Block(block), 0, 0);
     Deliver({"owner", "a", message});
   }
@@ -54,8 +54,8 @@ TEST_F(HolderTest, ADamagedTileIsDeclined) {
   Order("owner", {Block(0)});
   DeliverAll();
   DeliverAll();
-  Letter tile = Take("parcel from owner to a");
-  ++tile.message.mutable_peer()->mutable_parcel()->mutable_packed()->mutable_queries()->front();
+  Letter tile = Take("tile_batch from owner to a");
+  ++tile.message.mutable_peer()->mutable_tile_batch()->mutable_packed()->mutable_queries()->front();
   Deliver(tile);
   EXPECT_THAT(Mail(), ElementsAre("decline from a to owner"));
   EXPECT_FALSE(NextHeartbeatOf("a").has_failure());

@@ -150,7 +150,7 @@ TEST_F(LoadingTest, ABuildWaitsAMomentForATileThatIsOnItsWay) {
   }
   const auto offer = [&](uint32_t stripe) {
     Message message;
-    message.mutable_peer()->set_run_id(plan.run_id());
+    message.mutable_peer()->set_plan_id(plan.run_id());
     AddKey(*message.mutable_peer()->mutable_offer(), Block(0), stripe, stripe);
     Deliver({"owner", "b", message});
   };

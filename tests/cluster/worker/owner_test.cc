@@ -19,7 +19,7 @@ class OwnerTest : public Trio {
   Letter TileForA() {
     DeliverAll();
     Deliver(Take("claim from a to owner"));
-    Letter tile = Take("parcel from owner to a");
+    Letter tile = Take("tile_batch from owner to a");
     while (!mail.empty()) DeliverAll();
     return tile;
   }
@@ -35,7 +35,7 @@ TEST_F(OwnerTest, ATileIsOfferedToTwoHoldersAndGoesToTheFirstThatClaimsIt) {
   DeliverAll();
   Deliver(Take("claim from b to owner"));
   EXPECT_THAT(Mail(),
-              ElementsAre("claim from a to owner", "withdraw from owner to a", "parcel from owner to b"));
+              ElementsAre("claim from a to owner", "withdraw from owner to a", "tile_batch from owner to b"));
   DeliverAll();
   EXPECT_THAT(Mail(), Contains("result from b to owner"));
 
@@ -106,7 +106,7 @@ class SmallTileTest : public Trio {
 TEST_F(SmallTileTest, ItIsSentWithoutAnOffer) {
   LoadStripe();
   Order("owner", {Block(0)});
-  EXPECT_THAT(Mail(), ElementsAre("parcel from owner to a"));
+  EXPECT_THAT(Mail(), ElementsAre("tile_batch from owner to a"));
   DeliverAll();
   EXPECT_THAT(Mail(), ElementsAre("result from a to owner"));
 }
@@ -116,7 +116,7 @@ TEST_F(SmallTileTest, AHolderThatIsNotReadyDeclinesItAndIsThenOfferedIt) {
   Order("a");
   store_permits = 1;
   Order("owner", {Block(0)});
-  Deliver(Take("parcel from owner to a"));
+  Deliver(Take("tile_batch from owner to a"));
   Deliver(Take("decline from a to owner"));
   EXPECT_THAT(Mail(), ElementsAre("offer from owner to a"));
 

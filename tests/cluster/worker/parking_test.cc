@@ -12,7 +12,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-// A block's queries probe all lists, which lie in three stripes. Its parcel has several pieces, and each
+// A block's queries probe all lists, which lie in three stripes. Its tile batch has several pieces, and each
 // fills a segment.
 class ParkingTest : public Trio, Chooser {
  protected:
@@ -97,7 +97,7 @@ TEST_F(ParkingTest, AllTilesGoAheadAtOnceAndTheVisitorsWaitForTheirFloors) {
   EXPECT_THAT(Mail(), ElementsAre("floors from owner to a"));
   EXPECT_EQ(ReceiptWithin(0.2).counters().tiles(), 3);
   EXPECT_EQ(pieces, ahead);
-  EXPECT_THAT(seen, Each(Not(testing::AnyOf(HasSubstr("offer"), HasSubstr("parcel")))));
+  EXPECT_THAT(seen, Each(Not(testing::AnyOf(HasSubstr("offer"), HasSubstr("tile_batch")))));
 }
 
 TEST_F(ParkingTest, QueriesComeBackFromScratch) {
@@ -133,7 +133,7 @@ TEST_F(ParkingTest, ALostOrDamagedPieceIsSentAgain) {
   DeliverAll();
   Take("question from owner to a");
   EXPECT_EQ(ReceiptWithin(4).counters().tiles(), 3);
-  EXPECT_THAT(seen, Not(Contains("parcel from owner to a")));
+  EXPECT_THAT(seen, Not(Contains("tile_batch from owner to a")));
 }
 
 TEST_F(ParkingTest, WhatAFullInboxDeclinesGoesAsOrdinaryTiles) {
@@ -141,7 +141,7 @@ TEST_F(ParkingTest, WhatAFullInboxDeclinesGoesAsOrdinaryTiles) {
   Begin();
   EXPECT_EQ(ReceiptWithin(1).counters().tiles(), 3);
   EXPECT_EQ(pieces, 1);
-  EXPECT_THAT(seen, Contains("parcel from owner to a"));
+  EXPECT_THAT(seen, Contains("tile_batch from owner to a"));
 }
 
 TEST_F(ParkingTest, AnIdleCopyTakesOverFromAHolderThatDoesNotAnswer) {
@@ -161,7 +161,7 @@ TEST_F(ParkingTest, TheTilesOfALostHolderAreParkedAtAnother) {
   std::erase(holders, lost);
   Order("owner", {Block(0)});
   EXPECT_EQ(ReceiptWithin(0.6).counters().tiles(), 3);
-  EXPECT_THAT(seen, Each(Not(HasSubstr("parcel"))));
+  EXPECT_THAT(seen, Each(Not(HasSubstr("tile_batch"))));
 }
 
 TEST_F(ParkingTest, ABlockThatIsTakenAwayFreesItsRoom) {
@@ -176,15 +176,15 @@ TEST_F(ParkingTest, ABlockThatIsTakenAwayFreesItsRoom) {
 
 TEST_F(ParkingTest, ABlockWithAProbeThatWasNotAnsweredWritesNothing) {
   Begin();
-  auto& parties = *mail.at(0)
+  auto& subsets = *mail.at(0)
                        .message.mutable_peer()
                        ->mutable_question()
                        ->mutable_to_park()
                        ->mutable_contents()
                        ->mutable_packed()
-                       ->mutable_parties();
-  parties[0].mutable_probe_lists()->RemoveLast();
-  --*parties[0].mutable_probe_offsets()->rbegin();
+                       ->mutable_subsets();
+  subsets[0].mutable_probe_lists()->RemoveLast();
+  --*subsets[0].mutable_probe_offsets()->rbegin();
   DeliverAllBut("nothing");
   const Heartbeat& heartbeat = NextHeartbeatOf("owner");
   EXPECT_THAT(heartbeat.finished(), IsEmpty());

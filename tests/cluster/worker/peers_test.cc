@@ -59,7 +59,7 @@ TEST_F(PeersTest, HoldersAreRankedSafelyWhileTheirSilenceChanges) {
     ++looks;
     runtime.Random() % 2 == 0 ? runtime.Hear(peer) : runtime.Close(peer);
   };
-  for (int turn = 0; turn < 1000; ++turn)
+  for (int permit = 0; permit < 1000; ++permit)
     ASSERT_THAT(PreferredHolders(context, 0), testing::UnorderedElementsAreArray(peers.routes().workers()));
   EXPECT_EQ(looks, 12'000);
 }

@@ -66,7 +66,7 @@ class Trio : public testing::Test {
     orders.set_build_generation(kBuildGeneration);
     orders.set_sequence(++sequence_);
     orders.set_heartbeat_seconds(kTickSeconds);
-    orders.set_run_id(plan.run_id());
+    orders.set_plan_id(plan.run_id());
     orders.set_job_id(plan.job_id());
     orders.set_state_url(plan.state_url());
     orders.set_store_permits(store_permits);
@@ -90,7 +90,7 @@ class Trio : public testing::Test {
       keepers.add_tasks(product.index);
       keepers.add_workers(0);
       if (StepAt(plan, product.step).keeping() == Step::FINDING && std::ranges::count(tasks, product) == 0)
-        orders.add_findings(product.step);
+        orders.add_broadcasts(product.step);
     }
     for (uint32_t stripe = 0; stripe < plan.layout().stripes(); ++stripe)
       change.add_holders()->set_stripe(stripe);

@@ -15,10 +15,10 @@ TEST(Turnstile, UrgentWorkPassesTheRestAndKeepsItsOwnOrder) {
   Turnstile turnstile(runtime, 1);
   std::string order;
   const auto enter = [&](char name, bool is_urgent) {
-    turnstile.Enter(scope, [&order, name](const Turnstile::Turn& /*turn*/) { order += name; }, is_urgent);
+    turnstile.Enter(scope, [&order, name](const Turnstile::Permit& /*permit*/) { order += name; }, is_urgent);
   };
-  Turnstile::Turn first;
-  turnstile.Enter(scope, [&](Turnstile::Turn turn) { first = std::move(turn); });
+  Turnstile::Permit first;
+  turnstile.Enter(scope, [&](Turnstile::Permit permit) { first = std::move(permit); });
   enter('a', false);
   enter('X', true);
   enter('b', false);

@@ -14,15 +14,15 @@ constexpr uint32_t kMostRefusals = 4 * kPiecesAtOnce;  // A lender may begin the
 
 Borrowing::Borrowing(Loading& loading, uint32_t stripe, std::function<void()> on_done)
     : context_(loading.context), on_done_(std::move(on_done)) {
-  if (HomeOf(context_.layout(), stripe) != context_.runtime.address()) return;
+  if (CacheOwnerOf(context_.layout(), stripe) != context_.runtime.address()) return;
   for (const Layout::Loan& loan : context_.layout().loans()) {
     if (loan.stripe() != stripe) continue;
     for (const uint32_t piece : context_.work->index_files().PiecesLacking(loan.object()))
       wanted_.push_back({&loan, piece});
   }
   if (is_done()) return;
-  loading.sources.Enter(scope_, [this](Turnstile::Turn turn) {
-    turn_ = std::move(turn);
+  loading.sources.Enter(scope_, [this](Turnstile::Permit permit) {
+    permit_ = std::move(permit);
     AskMore();
   });
 }
@@ -40,7 +40,7 @@ void Borrowing::AskMore() {
                        std::bind_front(&Borrowing::Take, this, wanted));
   }
   if (!is_done()) return;
-  turn_.reset();
+  permit_.reset();
   on_done_();
 }
 

@@ -1,5 +1,5 @@
-// Copies the loans of one stripe (Layout::Loan) from other workers' caches into that of its home. Whatever
-// does not arrive is later read from the store.
+// Copies the loans of one stripe (Layout::Loan) from other workers' caches into that of its cache owner.
+// Whatever does not arrive is later read from the store.
 #pragma once
 
 #include <deque>
@@ -30,7 +30,7 @@ class Borrowing {
   std::deque<Wanted> wanted_;
   uint32_t under_way_ = 0;
   std::map<Address, uint32_t> refusals_;
-  Turnstile::Turn turn_;
+  Turnstile::Permit permit_;
   Scope scope_{context_.runtime};
 };
 

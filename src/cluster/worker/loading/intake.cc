@@ -34,7 +34,7 @@ class Intake::Cohort {
 
  private:
   // For one slot of each stripe.
-  using Room = std::vector<Turnstile::Turn>;
+  using Room = std::vector<Turnstile::Permit>;
 
   struct Filling {
     Filling(Runtime& runtime, Supply::OnComplete on_complete, Selection keys)
@@ -57,7 +57,7 @@ class Intake::Cohort {
     inflow_.emplace(context_, std::move(need), std::bind_front(&Cohort::Arrive, this),
                     DivideUp(chunks_per_slot_, is_alone() ? 1 : kReadersPerSlot), [this] { AskForRoom(); });
     // A stripe that seemed too large may keep its cuts after all.
-    loading_.relay.When(FindingForStripes(context_.plan()), scope_, [this] { inflow_->Allow(0); });
+    loading_.relay.When(BroadcastForStripes(context_.plan()), scope_, [this] { inflow_->Allow(0); });
     inflow_->Allow(0);
   }
 
@@ -65,7 +65,7 @@ class Intake::Cohort {
     const auto is_too_large = [&](const Filling& stripe) {
       return stripe.rows > context_.layout().most_stripe_rows();
     };
-    return !loading_.relay.Has(FindingForStripes(context_.plan())) &&
+    return !loading_.relay.Has(BroadcastForStripes(context_.plan())) &&
            std::ranges::any_of(stripes_ | std::views::values, is_too_large);
   }
 
@@ -74,8 +74,8 @@ class Intake::Cohort {
     if (next_room_ || AwaitsNewCuts()) return;
     next_room_.emplace();
     for (size_t each = 0; each < turns_per_room_; ++each) {
-      loading_.sources.Enter(scope_, [this](Turnstile::Turn turn) {
-        next_room_->push_back(std::move(turn));
+      loading_.sources.Enter(scope_, [this](Turnstile::Permit permit) {
+        next_room_->push_back(std::move(permit));
         if (next_room_->size() == turns_per_room_) scope_.After(0, [this] { UseRoom(); });
       });
     }
@@ -101,8 +101,8 @@ class Intake::Cohort {
     for (Filling& stripe : stripes_ | std::views::values) {
       stripe.scope.Persist(
           0,
-          [work = context_.work, findings = loading_.relay.findings(), pieces, keys = stripe.keys] {
-            return work->Hold(*pieces, keys, findings);
+          [work = context_.work, broadcasts = loading_.relay.broadcasts(), pieces, keys = stripe.keys] {
+            return work->Hold(*pieces, keys, broadcasts);
           },
           [this, &stripe, in_slot, rooms](HeldRows slot) { Keep(stripe, std::move(slot), in_slot); },
           context_.OnError());

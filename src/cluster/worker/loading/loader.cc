@@ -29,12 +29,14 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding,
     return;
   }
   const Plan& plan = context_.plan();
-  const auto advance_at = [&](auto finding) { loading.relay.When(finding, scope_, [this] { Advance(); }); };
-  advance_at(FindingToLoad(plan));
-  advance_at(FindingForStripes(plan));
+  const auto advance_at = [&](auto broadcast) {
+    loading.relay.When(broadcast, scope_, [this] { Advance(); });
+  };
+  advance_at(BroadcastToLoad(plan));
+  advance_at(BroadcastForStripes(plan));
 }
 
-bool Loader::has_final_cuts() const { return loading_.relay.Has(FindingForStripes(context_.plan())); }
+bool Loader::has_final_cuts() const { return loading_.relay.Has(BroadcastForStripes(context_.plan())); }
 
 bool Loader::KeptOneFits() const {
   return kept_ && has_final_cuts() &&
@@ -47,7 +49,7 @@ void Loader::Advance() {
   if (stripe_ || (kept_ && !has_final_cuts())) return;
   kept_.reset();
   const auto& partition = loading_.relay.partition();
-  if (!partition || build_turn_) return;
+  if (!partition || build_permit_) return;
   const uint64_t cuts =
       partition->deal() != nullptr ? Hash(partition->deal()->SelectPart(number_).SerializeAsString()) : 0;
   if (!supply_ || cuts != cuts_) {
@@ -97,8 +99,8 @@ bool Loader::FitsItsRoom() const {
          bytes <= context_.layout().most_stripe_bytes();
 }
 
-Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Turn turn) {
-  build_turn_ = std::move(turn);
+Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Permit permit) {
+  build_permit_ = std::move(permit);
   // Tiles that are on their way go first. Behind the build they would seem late, and be scored twice.
   const double deadline = context_.runtime.Now() + kTickSeconds;
   const bool codes = !context_.layout().has_elevator();
@@ -107,11 +109,10 @@ Detached Loader::Build(std::vector<HeldRows> slots, Turnstile::Turn turn) {
   const auto final_partition = has_final_cuts() ? loading_.relay.partition() : nullptr;
   scope_.Persist(
       codes ? context_.Cost(context_.layout().stripe_seconds()) : 0,
-      [work = context_.work, final_partition, findings = loading_.relay.findings(), number = number_, slots] {
-        return work->BuildStripe(final_partition.get(), findings, number, slots);
-      },
+      [work = context_.work, final_partition, broadcasts = loading_.relay.broadcasts(), number = number_,
+       slots] { return work->BuildStripe(final_partition.get(), broadcasts, number, slots); },
       [this, final_partition](BuiltStripe built) {
-        build_turn_.reset();
+        build_permit_.reset();
         if (final_partition) return Finish(std::move(built.stripe));
         unchecked_ = std::move(built);
         Advance();

@@ -26,7 +26,7 @@ class Loader {
   const std::shared_ptr<const StripeLog>& built() const { return stripe_ ? stripe_ : kept_; }
 
   // All its rows are here, and it has the worker's cores or is waiting for them.
-  bool is_building() const { return build_turn_ && !build_fails_; }
+  bool is_building() const { return build_permit_ && !build_fails_; }
 
   void OnQuestion(const Caller& caller, uint32_t slot);
   void Tick();
@@ -38,7 +38,7 @@ class Loader {
   void Advance();
   void BeginSupply();
   bool FitsItsRoom() const;
-  Detached Build(std::vector<HeldRows> slots, Turnstile::Turn turn);
+  Detached Build(std::vector<HeldRows> slots, Turnstile::Permit permit);
   void Check(const BuiltStripe& built);
   void Finish(std::shared_ptr<const StripeLog> stripe);
 
@@ -58,7 +58,7 @@ class Loader {
   std::optional<Scope> cuts_scope_;
   // The stripe passes through these in turn.
   std::vector<HeldRows> unbuilt_;
-  Turnstile::Turn build_turn_;
+  Turnstile::Permit build_permit_;
   std::optional<BuiltStripe> unchecked_;
   std::shared_ptr<const StripeLog> stripe_;
 

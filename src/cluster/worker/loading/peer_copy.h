@@ -19,7 +19,7 @@ class PeerCopy final : public Supply {
 
  private:
   void AskNext();
-  void Arrive(uint32_t index, std::optional<Reply> reply, const Turnstile::Turn& turn);
+  void Arrive(uint32_t index, std::optional<Reply> reply, const Turnstile::Permit& permit);
 
   Loading& loading_;
   uint32_t stripe_;

@@ -17,8 +17,9 @@ SharedReading::SharedReading(Loading& loading, uint32_t stripe, const std::vecto
       stripe_(stripe),
       has_ready_peers_(!ready_peers.empty()),
       on_complete_(std::move(on_complete)) {
-  // A stripe's home has it in its cache, or is to get it there, so it leaves no share to the others.
-  const bool shares = !has_ready_peers_ && HomeOf(context_.layout(), stripe) != context_.runtime.address();
+  // A stripe's cache owner has it in its cache, or is to get it there, so it leaves no share to the others.
+  const bool shares =
+      !has_ready_peers_ && CacheOwnerOf(context_.layout(), stripe) != context_.runtime.address();
   const std::vector<Address> peers = shares ? context_.routes().HoldersOf(stripe) : ready_peers;
   const size_t tries = has_ready_peers_ ? peers.size() : std::min<size_t>(1, peers.size());
   for (const uint32_t chunk : loading.relay.partition()->ChunksOf(stripe)) {
@@ -42,15 +43,15 @@ void SharedReading::StartMore() {
     if (slot.peers.empty() && reading_ < most) {
       slot.reading = true;
       ++reading_;
-      loading_.sources.Enter(scope_, [this, index](Turnstile::Turn turn) {
-        slots_[index].read_turn = std::move(turn);
+      loading_.sources.Enter(scope_, [this, index](Turnstile::Permit permit) {
+        slots_[index].read_permit = std::move(permit);
         Read(index);
       });
     } else if (!slot.peers.empty() && !slot.asking && asking_ < most) {
       slot.asking = true;
       ++asking_;
-      loading_.questions.Enter(scope_, [this, index](Turnstile::Turn turn) {
-        slots_[index].question_turn = std::move(turn);
+      loading_.questions.Enter(scope_, [this, index](Turnstile::Permit permit) {
+        slots_[index].question_permit = std::move(permit);
         Ask(index);
       });
     }
@@ -59,7 +60,7 @@ void SharedReading::StartMore() {
 
 void SharedReading::StopAsking(Slot& slot) {
   if (std::exchange(slot.asking, false)) --asking_;
-  slot.question_turn.reset();
+  slot.question_permit.reset();
 }
 
 void SharedReading::Ask(uint32_t index) {
@@ -88,8 +89,8 @@ void SharedReading::Read(uint32_t index) {
   slots_[index].needs_store = !context_.work->IsCached(task.index);
   context_.store_gate.Persist(
       scope_, kChunkCost,
-      [work = context_.work, findings = loading_.relay.findings(), task] {
-        return work->ReadChunk(task.ToProto(), findings);
+      [work = context_.work, broadcasts = loading_.relay.broadcasts(), task] {
+        return work->ReadChunk(task.ToProto(), broadcasts);
       },
       [this, index, task, began = context_.runtime.Now()](std::pair<Batch, Receipt> read) {
         context_.CountReads(read.second.counters());
@@ -120,7 +121,7 @@ void SharedReading::Keep(uint32_t index, HeldRows rows) {
   StopAsking(slot);
   if (std::exchange(slot.has_read, false)) {
     --reading_;
-    slot.read_turn.reset();
+    slot.read_permit.reset();
   }
   if (slot.rows) return StartMore();
   progress_at_ = context_.runtime.Now();

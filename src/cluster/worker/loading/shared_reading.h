@@ -30,8 +30,8 @@ class SharedReading final : public Supply {
     bool reading = false;
     bool needs_store = false;
     bool has_read = false;  // But its turn is not over.
-    Turnstile::Turn question_turn;
-    Turnstile::Turn read_turn;
+    Turnstile::Permit question_permit;
+    Turnstile::Permit read_permit;
     HeldRows rows;
     std::vector<Caller> waiting;
   };

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/arithmetic.h"
-#include "cluster/worker/findings_relay.h"
+#include "cluster/worker/broadcast_relay.h"
 #include "cluster/worker/turnstile.h"
 
 namespace nearjoin {
@@ -13,7 +13,7 @@ namespace nearjoin {
 // What all of a worker's supplies share. Its turns bound the slots that are in memory on their way. An answer
 // may wait for a peer's source, so questions and sources take separate turns.
 struct Loading {
-  Loading(JobContext& context, FindingsRelay& relay, std::function<bool()> awaits_tiles)
+  Loading(JobContext& context, BroadcastRelay& relay, std::function<bool()> awaits_tiles)
       : context(context),
         relay(relay),
         awaits_tiles(std::move(awaits_tiles)),
@@ -37,14 +37,14 @@ struct Loading {
     if (!context.layout().values_on_scratch()) return done(HeldRows(std::move(rows)));
     scope.Persist(
         0,
-        [work = context.work, findings = relay.findings(), rows = std::move(rows)] {
-          return work->HoldOnScratch(AsSlices(rows), findings);
+        [work = context.work, broadcasts = relay.broadcasts(), rows = std::move(rows)] {
+          return work->HoldOnScratch(AsSlices(rows), broadcasts);
         },
         done, context.OnError());
   }
 
   JobContext& context;
-  FindingsRelay& relay;
+  BroadcastRelay& relay;
   std::function<bool()> awaits_tiles;  // That the holder has claimed.
   Turnstile sources;
   Turnstile questions;

@@ -1,4 +1,4 @@
-#include "base/page_run.h"
+#include "base/page_range.h"
 
 #include <sys/mman.h>
 
@@ -59,7 +59,7 @@ char* MapAligned(uint64_t bytes) {
 }  // namespace
 
 // Any idle pages are taken before fresh ones, so that waiting adds nothing to the buffers' peak.
-PageRun::PageRun(uint64_t bytes) : bytes_(RoundUp(std::max<uint64_t>(bytes, 1), kLargestPageBytes)) {
+PageRange::PageRange(uint64_t bytes) : bytes_(RoundUp(std::max<uint64_t>(bytes, 1), kLargestPageBytes)) {
   const std::optional<Idle> run = TakeNearest(bytes_);
   if (run && Suits(*run, bytes_)) {
     data_ = run->data;
@@ -71,7 +71,7 @@ PageRun::PageRun(uint64_t bytes) : bytes_(RoundUp(std::max<uint64_t>(bytes, 1), 
     throw std::bad_alloc();
 }
 
-PageRun::~PageRun() {
+PageRange::~PageRange() {
   if (const std::lock_guard lock(mutex); idle_runs != nullptr) {
     idle_runs->push_back({data_, bytes_, Clock::now()});
     return;
@@ -79,9 +79,9 @@ PageRun::~PageRun() {
   munmap(data_, bytes_);
 }
 
-void PageRun::DiscardFrom(uint64_t offset) { madvise(data_ + offset, bytes_ - offset, MADV_DONTNEED); }
+void PageRange::DiscardFrom(uint64_t offset) { madvise(data_ + offset, bytes_ - offset, MADV_DONTNEED); }
 
-void PageRun::ReleaseIdle(std::chrono::milliseconds patience) {
+void PageRange::ReleaseIdle(std::chrono::milliseconds patience) {
   std::unique_lock lock(mutex);
   if (idle_runs == nullptr) idle_runs = new std::vector<Idle>;
   const auto fresh = std::ranges::upper_bound(*idle_runs, Clock::now() - patience, {}, &Idle::since);

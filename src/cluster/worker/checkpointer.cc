@@ -1,4 +1,4 @@
-#include "cluster/worker/trail.h"
+#include "cluster/worker/checkpointer.h"
 
 #include <utility>
 
@@ -14,8 +14,8 @@ constexpr double kBytesPerSecondOnceLong = 2 << 20;
 
 }  // namespace
 
-Future<> Trail::Look(const Step& step, const Span& span, std::shared_ptr<const Partition> partition,
-                     bool is_likely) {
+Future<> Checkpointer::Look(const Step& step, const Span& span, std::shared_ptr<const Partition> partition,
+                            bool is_likely) {
   partition_ = std::move(partition);
   saved_at_ = context_.runtime.Now();
   return scope_.Expect([&](const auto& go_on) {
@@ -28,7 +28,7 @@ Future<> Trail::Look(const Step& step, const Span& span, std::shared_ptr<const P
   });
 }
 
-void Trail::Read(const Step& step, const Rows& queries, const std::function<void()>& on_read) {
+void Checkpointer::Read(const Step& step, const Rows& queries, const std::function<void()>& on_read) {
   url_ = WaypointUrl(context_.plan(), step, *partition_, queries);
   const auto done = [this, on_read](std::optional<Waypoint> found) {
     is_stored_ = found.has_value();
@@ -41,14 +41,15 @@ void Trail::Read(const Step& step, const Rows& queries, const std::function<void
       [done](const Error& /*error*/) { done(std::nullopt); });
 }
 
-std::optional<VisitResult> Trail::CatchUp() {
+std::optional<VisitResult> Checkpointer::CatchUp() {
   std::optional<Waypoint> found = std::exchange(found_, {});
   if (!found) return std::nullopt;
   answered_.merge(found->visits);
-  return VisitResult{std::make_shared<const Party>(Party{.all_but = true}), std::move(found->best)};
+  return VisitResult{std::make_shared<const QuerySubset>(QuerySubset{.all_but = true}),
+                     std::move(found->best)};
 }
 
-bool Trail::Skips(const Visit& visit) {
+bool Checkpointer::Skips(const Visit& visit) {
   const auto known = answered_.find(visit.name);
   if (known == answered_.end()) return false;
   skipped_pairs_ += known->second.pairs;
@@ -56,14 +57,14 @@ bool Trail::Skips(const Visit& visit) {
   return true;
 }
 
-void Trail::Count(const Visit& visit, const TileResult& tile, uint64_t meetings) {
+void Checkpointer::Count(const Visit& visit, const TileResult& tile, uint64_t meetings) {
   meetings_[visit.stripe] += meetings;
   counted_[visit.name].meetings += meetings;
   counted_[visit.name].pairs += tile.pairs();
   unsaved_seconds_ += tile.seconds();
 }
 
-bool Trail::IsDue(const Span& span) const {
+bool Checkpointer::IsDue(const Span& span) const {
   if (!is_idle_ || !context_.store_gate.is_open()) return false;
   const double bytes = span.found().size() > 0 ? static_cast<double>(BytesOf(span.found().rows)) : 0;
   const bool is_long = context_.runtime.Now() - saved_at_ >= kLongSeconds;
@@ -73,14 +74,14 @@ bool Trail::IsDue(const Span& span) const {
   return unsaved_seconds_ >= least && context_.Cost(unsaved_seconds_) * rate >= bytes;
 }
 
-void Trail::NoteAllBut(const std::set<uint64_t>& open) {
+void Checkpointer::NoteAllBut(const std::set<uint64_t>& open) {
   std::erase_if(counted_, [&](const auto& visit) {
     if (!open.contains(visit.first)) answered_.insert(visit);
     return !open.contains(visit.first);
   });
 }
 
-void Trail::Save(std::shared_ptr<const Span> span) {
+void Checkpointer::Save(std::shared_ptr<const Span> span) {
   is_idle_ = false;
   unsaved_seconds_ = 0;
   saved_at_ = context_.runtime.Now();

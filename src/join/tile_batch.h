@@ -1,4 +1,4 @@
-// A parcel is the tiles of one span that go to a holder together. It has each of their queries once.
+// A tile batch is the tiles of one span that go to a holder together. It has each of their queries once.
 #pragma once
 
 #include <memory>
@@ -12,13 +12,13 @@
 
 namespace nearjoin {
 
-using SharedParties = std::span<const std::shared_ptr<const Party>>;
+using SharedSubsets = std::span<const std::shared_ptr<const QuerySubset>>;
 
-// The span's queries that are in any of the parties.
-std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties);
-// A parcel of those members, without their rows.
-PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members);
-Party UnpackParty(const PackedParty& packed);
+// The span's queries that are in any of the subsets.
+std::vector<uint32_t> MembersOfAny(const Span& span, SharedSubsets subsets);
+// A tile batch of those members, without their rows.
+PackedTiles PackAllButQueries(const Span& span, SharedSubsets subsets, std::span<const uint32_t> members);
+QuerySubset UnpackSubset(const PackedQuerySubset& packed);
 
 // With more scratch than this, an inbox would run out of memory first.
 inline uint64_t MostInboxBytes(uint64_t worker_bytes) { return 3 * worker_bytes; }
@@ -32,13 +32,13 @@ inline uint64_t MemoryOfInbox(uint64_t scratch_bytes, uint64_t worker_bytes) {
 // One search for several tiles of one job. Their queries probe.
 TileInput JoinTiles(std::vector<TileInput> tiles);
 
-// Packs the parcels of one span, on any thread. What they have in common is made once.
+// Packs the tile batches of one span, on any thread. What they have in common is made once.
 class Packer {
  public:
   Packer(uint64_t identity, Metric metric) : identity_(identity), metric_(metric) {}
 
   // With `may_sketch`, it takes sketches if they are shorter.
-  PackedTiles Pack(const Span& span, SharedParties parties, bool may_sketch);
+  PackedTiles Pack(const Span& span, SharedSubsets subsets, bool may_sketch);
 
  private:
   const std::string& Whole(const Rows& queries);
@@ -52,7 +52,7 @@ class Packer {
   PackedTiles sketched_;
 };
 
-// Unpacks a parcel on first use. It may pass from thread to thread.
+// Unpacks a tile batch on first use. It may pass from thread to thread.
 class Unpacker {
  public:
   Unpacker(PackedTiles packed, uint64_t identity) : packed_(std::move(packed)), identity_(identity) {}

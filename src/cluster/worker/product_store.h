@@ -6,16 +6,16 @@
 #include <set>
 #include <vector>
 
-#include "cluster/worker/findings_relay.h"
+#include "cluster/worker/broadcast_relay.h"
 
 namespace nearjoin {
 
-class Shelf {
+class ProductStore {
  public:
-  Shelf(JobContext& context, FindingsRelay& relay)
+  ProductStore(JobContext& context, BroadcastRelay& relay)
       : context_(context), relay_(relay), scope_(context.runtime) {}
 
-  void Put(TaskId task, std::function<Product(const Findings&)> make_product);
+  void Put(TaskId task, std::function<Product(const Broadcasts&)> make_product);
   void Drop(TaskId task);
   void DropStep(uint32_t step);
   std::set<uint32_t> TasksOf(uint32_t step) const;
@@ -26,7 +26,7 @@ class Shelf {
   void AnswerWaiting();
 
   JobContext& context_;
-  FindingsRelay& relay_;
+  BroadcastRelay& relay_;
   std::map<TaskId, std::optional<Product>> products_;  // Empty while it is being made.
   std::vector<std::pair<Caller, Question::Products>> waiting_;
   Scope scope_;

@@ -1,4 +1,4 @@
-#include "delta/origin.h"
+#include "delta/provenance.h"
 
 #include <absl/strings/str_split.h>
 
@@ -55,21 +55,22 @@ const JobTag* JobOfRows(Store& store, const State& state, const std::vector<JobT
 
 }  // namespace
 
-std::optional<Origin> FindOrigin(Store& store, const std::string& url, const std::string& partition_value) {
-  return Parsing(url, [&]() -> std::optional<Origin> {
+std::optional<Provenance> FindProvenance(Store& store, const std::string& url,
+                                         const std::string& partition_value) {
+  return Parsing(url, [&]() -> std::optional<Provenance> {
     const State state = Replay(store, url, Detail::kMetadata).value_or(State());
     std::vector<JobTag> tags = JobTags(state);
     std::erase_if(tags, [&](const JobTag& tag) { return tag.partition_value != partition_value; });
     if (tags.empty()) return std::nullopt;
     const JobTag* job = JobOfRows(store, state, tags);
-    if (job == nullptr) return Origin{tags.front().submitted_us};
-    Origin origin{job->submitted_us};
+    if (job == nullptr) return Provenance{tags.front().submitted_us};
+    Provenance provenance{job->submitted_us};
     const std::string entry = GetEntry(store, url, job->version).value_or("");
     // A job's entry begins with its commit information.
     ParseActions(entry.substr(0, entry.find('\n')), [&](const std::string& /*kind*/, const Json& fields) {
-      for (const auto& field : fields.items()) origin.notes[field.key()] = field.value().dump();
+      for (const auto& field : fields.items()) provenance.notes[field.key()] = field.value().dump();
     });
-    return origin;
+    return provenance;
   });
 }
 

@@ -15,9 +15,9 @@
 
 namespace nearjoin {
 
-class Trail {
+class Checkpointer {
  public:
-  explicit Trail(JobContext& context) : context_(context) {}
+  explicit Checkpointer(JobContext& context) : context_(context) {}
 
   // For a waypoint, under the final partition. It waits for the answer only if one `is_likely`.
   Future<> Look(const Step& step, const Span& span, std::shared_ptr<const Partition> partition,

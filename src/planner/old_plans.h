@@ -9,7 +9,7 @@
 namespace nearjoin {
 
 // Empty unless the plan's generation may have pinned its inputs wrongly, which nothing can mend.
-std::string DoubtAboutSnapshots(const Plan& plan);
-Error DoubtedJobError(const std::string& doubt);
+std::string ObjectionToSnapshots(const Plan& plan);
+Error OldJobError(const std::string& objection);
 
 }  // namespace nearjoin

@@ -1,4 +1,4 @@
-#include "join/parcel.h"
+#include "join/tile_batch.h"
 
 #include <algorithm>
 #include <utility>
@@ -11,46 +11,46 @@ namespace nearjoin {
 namespace {
 
 // Lists the members or the others, whichever are fewer.
-PackedParty PackParty(Party party, size_t all) {
-  PackedParty packed;
-  packed.set_all_but(party.all_but = 2 * party.queries.size() > all);
-  const std::vector<uint32_t> listed = party.Members(all);
+PackedQuerySubset PackSubset(QuerySubset subset, size_t all) {
+  PackedQuerySubset packed;
+  packed.set_all_but(subset.all_but = 2 * subset.queries.size() > all);
+  const std::vector<uint32_t> listed = subset.Members(all);
   packed.mutable_queries()->Assign(listed.begin(), listed.end());
-  if (party.probes.size() > 0)
-    packed.mutable_probe_offsets()->Assign(party.probes.offsets.begin(), party.probes.offsets.end());
-  packed.mutable_probe_lists()->Assign(party.probes.values.begin(), party.probes.values.end());
+  if (subset.probes.size() > 0)
+    packed.mutable_probe_offsets()->Assign(subset.probes.offsets.begin(), subset.probes.offsets.end());
+  packed.mutable_probe_lists()->Assign(subset.probes.values.begin(), subset.probes.values.end());
   return packed;
 }
 
 }  // namespace
 
-Party UnpackParty(const PackedParty& packed) {
-  Party party{{packed.queries().begin(), packed.queries().end()}, packed.all_but()};
+QuerySubset UnpackSubset(const PackedQuerySubset& packed) {
+  QuerySubset subset{{packed.queries().begin(), packed.queries().end()}, packed.all_but()};
   if (!packed.probe_offsets().empty())
-    party.probes.offsets.assign(packed.probe_offsets().begin(), packed.probe_offsets().end());
-  party.probes.values.assign(packed.probe_lists().begin(), packed.probe_lists().end());
-  return party;
+    subset.probes.offsets.assign(packed.probe_offsets().begin(), packed.probe_offsets().end());
+  subset.probes.values.assign(packed.probe_lists().begin(), packed.probe_lists().end());
+  return subset;
 }
 
-std::vector<uint32_t> MembersOfAny(const Span& span, SharedParties parties) {
+std::vector<uint32_t> MembersOfAny(const Span& span, SharedSubsets subsets) {
   std::vector<bool> is_member(span.size());
-  for (const auto& party : parties) {
-    for (const uint32_t query : party->Members(span.size())) is_member[query] = true;
+  for (const auto& subset : subsets) {
+    for (const uint32_t query : subset->Members(span.size())) is_member[query] = true;
   }
   std::vector<uint32_t> members = CountUpTo(span.size());
   std::erase_if(members, [&](uint32_t query) { return !is_member[query]; });
   return members;
 }
 
-PackedTiles PackAllButQueries(const Span& span, SharedParties parties, std::span<const uint32_t> members) {
+PackedTiles PackAllButQueries(const Span& span, SharedSubsets subsets, std::span<const uint32_t> members) {
   std::vector<uint32_t> places(span.size());
   for (uint32_t place = 0; const uint32_t query : members) places[query] = place++;
   PackedTiles packed;
   *packed.mutable_floors() = span.FloorsFor(members);
-  for (const auto& party : parties) {
-    std::vector<uint32_t> own = party->Members(span.size());
+  for (const auto& subset : subsets) {
+    std::vector<uint32_t> own = subset->Members(span.size());
     for (uint32_t& member : own) member = places[member];
-    *packed.add_parties() = PackParty({.queries = std::move(own), .probes = party->probes}, members.size());
+    *packed.add_subsets() = PackSubset({.queries = std::move(own), .probes = subset->probes}, members.size());
   }
   return packed;
 }
@@ -87,13 +87,13 @@ const PackedTiles& Packer::Sketched(const Rows& queries) {
   return sketched_;
 }
 
-PackedTiles Packer::Pack(const Span& span, SharedParties parties, bool may_sketch) {
-  std::vector<uint32_t> members = MembersOfAny(span, parties);
+PackedTiles Packer::Pack(const Span& span, SharedSubsets subsets, bool may_sketch) {
+  std::vector<uint32_t> members = MembersOfAny(span, subsets);
   // Sketches need no Floors::id_keys.
   const bool sketches = may_sketch && Sketched(span.queries()).queries().size() <=
                                           members.size() * (Whole(span.queries()).size() / span.size() + 8);
   if (sketches) members = CountUpTo(span.size());
-  PackedTiles packed = PackAllButQueries(span, parties, members);
+  PackedTiles packed = PackAllButQueries(span, subsets, members);
   if (sketches) {
     packed.MergeFrom(Sketched(span.queries()));
     packed.mutable_floors()->clear_id_keys();
@@ -122,15 +122,15 @@ bool Unpacker::Unseal() {
 std::optional<TileInput> Unpacker::At(int tile) {
   if (!is_intact_) is_intact_ = Unseal();
   if (!*is_intact_) return std::nullopt;
-  const Party party = UnpackParty(packed_.parties(tile));
-  TileInput input = TileOf(party, queries_, packed_.floors());
+  const QuerySubset subset = UnpackSubset(packed_.subsets(tile));
+  TileInput input = TileOf(subset, queries_, packed_.floors());
   if (input.queries.batch == queries_.batch) {
     input.memo = &memo_;
   } else {
     memo_ = {};  // There is room for only one search's.
   }
   if (errors_.empty()) return input;
-  for (const uint32_t query : party.Members(queries_.size())) input.errors.push_back(errors_[query]);
+  for (const uint32_t query : subset.Members(queries_.size())) input.errors.push_back(errors_[query]);
   return input;
 }
 

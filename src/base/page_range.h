@@ -9,13 +9,13 @@
 
 namespace nearjoin {
 
-class PageRun {
+class PageRange {
  public:
   // The bytes are not initialised. Throws std::bad_alloc.
-  explicit PageRun(uint64_t bytes);
-  ~PageRun();
-  PageRun(const PageRun&) = delete;
-  PageRun& operator=(const PageRun&) = delete;
+  explicit PageRange(uint64_t bytes);
+  ~PageRange();
+  PageRange(const PageRange&) = delete;
+  PageRange& operator=(const PageRange&) = delete;
 
   char* data() const { return data_; }
   // Gives back the pages from this one on. Their bytes may be written again.

@@ -1,4 +1,4 @@
-#include "cluster/worker/shelf.h"
+#include "cluster/worker/product_store.h"
 
 #include <algorithm>
 #include <utility>
@@ -16,14 +16,14 @@ constexpr uint64_t kAnswerBytes = 4 * kMiB;
 
 }  // namespace
 
-void Shelf::Put(TaskId task, std::function<Product(const Findings&)> make_product) {
+void ProductStore::Put(TaskId task, std::function<Product(const Broadcasts&)> make_product) {
   if (!products_.try_emplace(task).second) return;
-  relay_.When(context_.work->needs().FindingToKeep(task.step), scope_,
+  relay_.When(context_.work->needs().BroadcastToKeep(task.step), scope_,
               [this, task, make_product = std::move(make_product)] {
                 scope_.Persist(
                     0,
-                    [work = context_.work, findings = relay_.findings(), make_product] {
-                      return make_product(findings);
+                    [work = context_.work, broadcasts = relay_.broadcasts(), make_product] {
+                      return make_product(broadcasts);
                     },
                     [this, task](Product product) {
                       if (products_.contains(task)) products_[task] = std::move(product);
@@ -33,21 +33,21 @@ void Shelf::Put(TaskId task, std::function<Product(const Findings&)> make_produc
               });
 }
 
-void Shelf::AnswerWaiting() {
+void ProductStore::AnswerWaiting() {
   for (const auto& [caller, question] : std::exchange(waiting_, {})) OnQuestion(caller, question);
 }
 
-void Shelf::Drop(TaskId task) {
+void ProductStore::Drop(TaskId task) {
   if (products_.erase(task) == 0) return;
   AnswerWaiting();
   context_.report_now();
 }
 
-void Shelf::DropStep(uint32_t step) {
+void ProductStore::DropStep(uint32_t step) {
   products_.erase(products_.lower_bound({step, 0}), products_.lower_bound({step + 1, 0}));
 }
 
-std::set<uint32_t> Shelf::TasksOf(uint32_t step) const {
+std::set<uint32_t> ProductStore::TasksOf(uint32_t step) const {
   std::set<uint32_t> tasks;
   for (auto kept = products_.lower_bound({step, 0}); kept != products_.end() && kept->first.step == step;
        ++kept)
@@ -55,7 +55,7 @@ std::set<uint32_t> Shelf::TasksOf(uint32_t step) const {
   return tasks;
 }
 
-void Shelf::OnQuestion(const Caller& caller, const Question::Products& question) {
+void ProductStore::OnQuestion(const Caller& caller, const Question::Products& question) {
   std::vector<uint32_t> tasks;
   std::vector<KeyedRows> tables;
   std::vector<Product> tallied;
@@ -102,7 +102,7 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
       AreSmall(context_.plan(), question.step(), table));
 }
 
-void Shelf::Describe(Heartbeat& heartbeat) const {
+void ProductStore::Describe(Heartbeat& heartbeat) const {
   for (const auto& [task, product] : products_) heartbeat.add_products(task.Packed());
 }
 

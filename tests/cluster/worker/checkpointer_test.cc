@@ -3,9 +3,9 @@
 namespace nearjoin {
 namespace {
 
-class TrailTest : public Trio {
+class CheckpointerTest : public Trio {
  protected:
-  TrailTest() : Trio(/*block_rows=*/4, /*stripes=*/2) {
+  CheckpointerTest() : Trio(/*block_rows=*/4, /*stripes=*/2) {
     for (uint32_t step = 0; step <= *FindStep(plan, Step::DEAL_BASE); ++step) {
       for (uint32_t task = 0; task < StepAt(plan, step).tasks(); ++task) Make({step, task});
     }
@@ -38,14 +38,14 @@ class TrailTest : public Trio {
   }
 };
 
-TEST_F(TrailTest, AShortBlockStoresNoWaypoint) { EXPECT_FALSE(BlockStoresWaypoint(0.2F)); }
+TEST_F(CheckpointerTest, AShortBlockStoresNoWaypoint) { EXPECT_FALSE(BlockStoresWaypoint(0.2F)); }
 
-TEST_F(TrailTest, UnderChurnAShortBlockStoresOne) {
+TEST_F(CheckpointerTest, UnderChurnAShortBlockStoresOne) {
   loses_blocks = true;
   EXPECT_TRUE(BlockStoresWaypoint(0.2F));
 }
 
-TEST_F(TrailTest, UnderChurnAVeryShortBlockStoresNone) {
+TEST_F(CheckpointerTest, UnderChurnAVeryShortBlockStoresNone) {
   loses_blocks = true;
   EXPECT_FALSE(BlockStoresWaypoint(0.03F));
 }

@@ -10,13 +10,13 @@
 
 namespace nearjoin::sim {
 
-class SmallParcels {
+class SmallTileBatches {
  public:
-  explicit SmallParcels(uint64_t seed) : seed_(seed) {
+  explicit SmallTileBatches(uint64_t seed) : seed_(seed) {
     static Sizes sizes;
     current = this;
   }
-  ~SmallParcels() { current = nullptr; }
+  ~SmallTileBatches() { current = nullptr; }
 
   // The shortcuts that the seed has taken.
   const std::set<std::string, std::less<>>& taken() const { return taken_; }
@@ -42,7 +42,7 @@ class SmallParcels {
 
   uint64_t Draw(std::string_view name) const { return Hash(name, seed_); }
 
-  static inline thread_local SmallParcels* current = nullptr;
+  static inline thread_local SmallTileBatches* current = nullptr;
   uint64_t seed_;
   std::set<std::string, std::less<>> taken_;
 };

@@ -1,4 +1,4 @@
-#include "partition/findings.h"
+#include "partition/broadcasts.h"
 
 #include "exchange/product.h"
 #include "ivf/lists.h"
@@ -14,14 +14,14 @@ namespace {
 template <typename Message>
 Message Parse(const Batch& found) {
   Message message;
-  Require(message.ParseFromString(BytesIn(*found)), "a finding of its step's type");
+  Require(message.ParseFromString(BytesIn(*found)), "a broadcast of its step's type");
   return message;
 }
 
 }  // namespace
 
-Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const {
-  Findings more = *this;
+Broadcasts Broadcasts::With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const {
+  Broadcasts more = *this;
   more.rows[kind] = found;
   more.hashes[kind] = Hash(BytesIn(*found));
   if (kind == Step::TRAIN) {
@@ -54,8 +54,8 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
   return more;
 }
 
-Findings Findings::With(Step::Kind kind, const Findings& kept) const {
-  Findings more = *this;
+Broadcasts Broadcasts::With(Step::Kind kind, const Broadcasts& kept) const {
+  Broadcasts more = *this;
   more.rows[kind] = kept.rows.at(kind);
   more.hashes[kind] = kept.hashes.at(kind);
   if (kind == Step::TRAIN) {
@@ -70,7 +70,7 @@ Findings Findings::With(Step::Kind kind, const Findings& kept) const {
   return more;
 }
 
-uint64_t Findings::Deals() const {
+uint64_t Broadcasts::Deals() const {
   uint64_t deals = 0;
   for (const Step::Kind kind : {Step::TRAIN, Step::DEAL_QUERIES, Step::DEAL_BASE}) {
     if (hashes.contains(kind)) deals = Hash(hashes.at(kind), deals);

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/stint.h"
+#include "cluster/coordinator/job_runner.h"
 
 #include <format>
 
@@ -8,7 +8,7 @@
 
 namespace nearjoin {
 
-Detached Stint::Start(bool is_just_opened) {
+Detached JobRunner::Start(bool is_just_opened) {
   GuardedRuntime& runtime = context_.runtime;
   job_.stage = QueuedJob::Stage::kStarting;
   stall_ = {};
@@ -26,7 +26,7 @@ Detached Stint::Start(bool is_just_opened) {
         co_await scope_.Persist([&store = runtime.store(), &pool = runtime.store_pool(),
                                  plan = job_.next_plan ? job_.next_plan : job_.plan, is_just_opened,
                                  workers] { return ReadSaved(store, pool, plan, is_just_opened, workers); },
-                                std::bind_front(&Stint::OnStartFault, this));
+                                std::bind_front(&JobRunner::OnStartFault, this));
   }
   job_.is_new = false;
   job_.next_plan.reset();
@@ -66,13 +66,13 @@ Detached Stint::Start(bool is_just_opened) {
 }
 
 // The output may be in the middle of a restore, or only this leader may lack it. So the job does not fail.
-void Stint::AwaitOutput(const Error& fault) {
+void JobRunner::AwaitOutput(const Error& fault) {
   context_.queue.NoteFault(job_, fault);
   job_.is_unknown = context_.queue.HasLongBeenStuck(job_);
   context_.rest(job_);
 }
 
-void Stint::OnStartFault(const Error& fault) {
+void JobRunner::OnStartFault(const Error& fault) {
   context_.queue.NoteFault(job_, fault);
   const bool is_lasting = fault.kind() != ErrorKind::kUnavailable;
   if (is_lasting && context_.queue.IsLastTry(job_))
@@ -81,19 +81,19 @@ void Stint::OnStartFault(const Error& fault) {
 }
 
 // Workers come one by one, and the first may be the small ones.
-void Stint::AwaitOtherWorkers(const std::optional<Error>& misfit) {
+void JobRunner::AwaitOtherWorkers(const std::optional<Error>& misfit) {
   if (misfit && context_.roster.IsSettled())
     return context_.end(job_, Failed(job_.figures, ToFailure(*misfit)));
   job_.shortage = {.since = context_.runtime.Now(), .misfit = misfit ? misfit->what() : ""};
   context_.rest(job_);
 }
 
-void Stint::OnUnseenOutput() {
+void JobRunner::OnUnseenOutput() {
   job_.figures = scheduler_->Status();
   OnStartFault(UnseenOutputError(*job_.plan));
 }
 
-void Stint::OnProposal() {
+void JobRunner::OnProposal() {
   const Outcome& proposal = *scheduler_->proposal();
   const bool succeeds = proposal.status().state() == JobStatus::COMMITTED;
   if (succeeds && !job_.plan->has_opening()) context_.queue.Learn(*job_.plan, proposal.status().report());
@@ -104,13 +104,13 @@ void Stint::OnProposal() {
   Start(true);
 }
 
-bool Stint::IsStalled(double seconds) {
+bool JobRunner::IsStalled(double seconds) {
   if (!scheduler_) return false;
   const bool lacks_workers = IsStalledByShortage();
   return IsStalledByStore(seconds) || lacks_workers;
 }
 
-bool Stint::IsStalledByStore(double seconds) {
+bool JobRunner::IsStalledByStore(double seconds) {
   // A store that may only be slow is no fault of a job that holds up nobody.
   const std::string cause = scheduler_->Obstacle(context_.queue.jobs().size() > 1);
   if (cause.empty() && stall_.seconds == 0) return false;
@@ -125,7 +125,7 @@ bool Stint::IsStalledByStore(double seconds) {
   return job_.is_held_up;
 }
 
-bool Stint::IsStalledByShortage() {
+bool JobRunner::IsStalledByShortage() {
   if (!scheduler_->LacksWorkers()) {
     job_.shortage.reset();
     return false;

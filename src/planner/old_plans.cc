@@ -1,4 +1,4 @@
-#include "planner/doubts.h"
+#include "planner/old_plans.h"
 
 #include <absl/strings/match.h>
 #include <arrow/type_traits.h>
@@ -53,7 +53,7 @@ bool HasKeyOfTextAndBytes(const Plan& plan) {
 
 }  // namespace
 
-std::string DoubtAboutSnapshots(const Plan& plan) {
+std::string ObjectionToSnapshots(const Plan& plan) {
   if (plan.format_version() >= kFirstWithTrueComparisons) return "";
   const bool has_keys = !plan.spec().match_on().empty() || !plan.spec().differ_on().empty();
   for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
@@ -74,8 +74,8 @@ std::string DoubtAboutSnapshots(const Plan& plan) {
   return "";
 }
 
-Error DoubtedJobError(const std::string& doubt) {
-  return {ErrorKind::kInput, "the job was accepted by an earlier nearjoin, " + doubt,
+Error OldJobError(const std::string& objection) {
+  return {ErrorKind::kInput, "the job was accepted by an earlier nearjoin, " + objection,
           "submit it again, with a new --job-id"};
 }
 

@@ -1,4 +1,4 @@
-// The findings of a job so far: small results, such as the centroids, that one task makes and every worker
+// The broadcasts of a job so far: small results, such as the centroids, that one task makes and every worker
 // needs. They are immutable, and cheap to copy.
 #pragma once
 
@@ -14,8 +14,8 @@
 
 namespace nearjoin {
 
-struct Findings {
-  // Each finding in the form in which its step produced it, so that it can be passed on to other workers.
+struct Broadcasts {
+  // Each broadcast in the form in which its step produced it, so that it can be passed on to other workers.
   std::map<Step::Kind, Batch> rows;
   std::map<Step::Kind, uint64_t> hashes;  // Of those.
 
@@ -34,10 +34,10 @@ struct Findings {
   const Lists& lists() const { return trained->stored().lists(); }
   ivf::PackedLists packed_lists() const { return {lists(), tree ? tree->seeker() : nullptr}; }
 
-  // Returns these findings with one more. They must be added in the order of their steps.
-  Findings With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const;
-  // The same with one that is about stripes, from findings that agree with these in all earlier such.
-  Findings With(Step::Kind kind, const Findings& kept) const;
+  // Returns these broadcasts with one more. They must be added in the order of their steps.
+  Broadcasts With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const;
+  // The same with one that is about stripes, from broadcasts that agree with these in all earlier such.
+  Broadcasts With(Step::Kind kind, const Broadcasts& kept) const;
   // A hash of the lists and of both final deals, which say what a block and a stripe are.
   uint64_t Deals() const;
 };

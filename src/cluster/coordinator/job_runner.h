@@ -8,9 +8,9 @@
 
 namespace nearjoin {
 
-class Stint {
+class JobRunner {
  public:
-  // What all of a leader's stints share.
+  // What all of a leader's runners share.
   struct Context {
     GuardedRuntime& runtime;
     const Roster& roster;
@@ -20,13 +20,13 @@ class Stint {
     std::function<void(const Address&)> send_orders;
     std::function<bool(const QueuedJob&, const Address&)> is_given;
     std::function<Workforce()> workforce;
-    // Each of these destroys the stint.
+    // Each of these destroys the runner.
     std::function<void(QueuedJob&, Outcome)> end;
     std::function<void(QueuedJob&)> rest;
     std::function<void(const std::string& job_id, const std::function<void()>&)> contain;  // If that throws.
   };
 
-  Stint(const Context& context, QueuedJob& job)
+  JobRunner(const Context& context, QueuedJob& job)
       : context_(context), job_(job), runtime_(context.runtime, std::bind_front(context.contain, job.id())) {}
 
   Detached Start(bool is_just_opened = false);
@@ -38,7 +38,7 @@ class Stint {
   // last call.
   bool IsStalled(double seconds);
   bool goes_well() const { return !job_.faulty_since && !job_.shortage && stall_.seconds == 0; }
-  bool may_be_held_up() const { return stall_.seconds > kReliefSeconds; }
+  bool may_be_held_up() const { return stall_.seconds > kTakeOverStuckSeconds; }
 
  private:
   void AwaitOutput(const Error& fault);

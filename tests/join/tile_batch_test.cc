@@ -1,4 +1,4 @@
-#include "join/parcel.h"
+#include "join/tile_batch.h"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@
 namespace nearjoin {
 namespace {
 
-class ParcelTest : public testing::Test {
+class TileBatchTest : public testing::Test {
  protected:
   static constexpr uint32_t kQueries = 300;
   static constexpr uint32_t kDims = 256;
@@ -25,17 +25,17 @@ class ParcelTest : public testing::Test {
     return {{ToBatch({arrow::MakeArray(vectors), numbers, numbers, numbers})}, Candidates::None(kQueries)};
   }
 
-  ParcelTest() {
+  TileBatchTest() {
     plan.mutable_spec()->set_k(1);
     plan.mutable_layout()->set_span_rows(kQueries);
     step.set_kind(Step::FETCH_COLUMNS);  // It needs no stripes.
-    span.emplace(plan, step, Findings(), nullptr, DrawBlock(), 0, pool);
+    span.emplace(plan, step, Broadcasts(), nullptr, DrawBlock(), 0, pool);
   }
 
-  PackedTiles Pack(const std::vector<Party>& parties, bool may_sketch) {
-    std::vector<std::shared_ptr<const Party>> shared(parties.size());
-    std::ranges::transform(parties, shared.begin(),
-                           [](const Party& party) { return std::make_shared<Party>(party); });
+  PackedTiles Pack(const std::vector<QuerySubset>& subsets, bool may_sketch) {
+    std::vector<std::shared_ptr<const QuerySubset>> shared(subsets.size());
+    std::ranges::transform(subsets, shared.begin(),
+                           [](const QuerySubset& subset) { return std::make_shared<QuerySubset>(subset); });
     return packer.Pack(*span, shared, may_sketch);
   }
 
@@ -46,8 +46,8 @@ class ParcelTest : public testing::Test {
   Packer packer{kIdentity, Metric::kCosine};
 };
 
-TEST_F(ParcelTest, EachTileGetsItsOwnQueriesAndProbes) {
-  const Party first{.queries = {3, 9, 200}, .probes = {{0, 1, 3, 4}, {5, 6, 7, 8}}};
+TEST_F(TileBatchTest, EachTileGetsItsOwnQueriesAndProbes) {
+  const QuerySubset first{.queries = {3, 9, 200}, .probes = {{0, 1, 3, 4}, {5, 6, 7, 8}}};
   const PackedTiles packed = Pack({first, {.queries = {9, 10}}}, /*may_sketch=*/true);
   EXPECT_EQ(packed.floors().merits_size(), 4);
   Unpacker unpacker(packed, kIdentity);
@@ -59,10 +59,10 @@ TEST_F(ParcelTest, EachTileGetsItsOwnQueriesAndProbes) {
   EXPECT_EQ(other.probes.size(), 0);
 }
 
-TEST_F(ParcelTest, AQueryTravelsOnceAndItsSketchInAThirdOfTheBytes) {
-  const std::vector<Party> parties(5, {.queries = {4}, .all_but = true});
-  EXPECT_LT(Pack(parties, /*may_sketch=*/false).ByteSizeLong(), kQueries * kDims * 3.7);
-  const PackedTiles sketched = Pack(parties, /*may_sketch=*/true);
+TEST_F(TileBatchTest, AQueryTravelsOnceAndItsSketchInAThirdOfTheBytes) {
+  const std::vector<QuerySubset> subsets(5, {.queries = {4}, .all_but = true});
+  EXPECT_LT(Pack(subsets, /*may_sketch=*/false).ByteSizeLong(), kQueries * kDims * 3.7);
+  const PackedTiles sketched = Pack(subsets, /*may_sketch=*/true);
   EXPECT_LT(sketched.ByteSizeLong(), kQueries * kDims * 1.2);
   EXPECT_EQ(Unpacker(sketched, kIdentity).At(4).value().errors.size(), kQueries - 1);
   EXPECT_FALSE(Unpacker(sketched, kIdentity + 1).At(4));

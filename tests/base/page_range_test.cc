@@ -1,4 +1,4 @@
-#include "base/page_run.h"
+#include "base/page_range.h"
 
 #include <gtest/gtest.h>
 
@@ -12,19 +12,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(PageRun, ReusesIdlePagesUntilTheyAreReleased) {
-  PageRun::ReleaseIdle(0ms);
-  PageRun(3 * kMiB).data()[5] = 'x';
-  PageRun::ReleaseIdle(1h);
-  EXPECT_EQ(PageRun(7 * kMiB).data()[5], 'x');
-  PageRun::ReleaseIdle(0ms);
-  EXPECT_EQ(PageRun(7 * kMiB).data()[5], 0);
+TEST(PageRange, ReusesIdlePagesUntilTheyAreReleased) {
+  PageRange::ReleaseIdle(0ms);
+  PageRange(3 * kMiB).data()[5] = 'x';
+  PageRange::ReleaseIdle(1h);
+  EXPECT_EQ(PageRange(7 * kMiB).data()[5], 'x');
+  PageRange::ReleaseIdle(0ms);
+  EXPECT_EQ(PageRange(7 * kMiB).data()[5], 0);
 }
 
-TEST(PageRun, LiveOnesNeverShareBytes) {
-  PageRun::ReleaseIdle(0ms);
+TEST(PageRange, LiveOnesNeverShareBytes) {
+  PageRange::ReleaseIdle(0ms);
   const auto size_of = [](int number) { return 1 + number * 777'777 % (5 * kMiB); };
-  std::deque<PageRun> runs;
+  std::deque<PageRange> runs;
   for (int number = 0; number < 24; ++number) {
     std::fill_n(runs.emplace_back(size_of(number)).data(), size_of(number), static_cast<char>(number));
     if (runs.size() < 4) continue;

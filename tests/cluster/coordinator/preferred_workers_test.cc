@@ -1,4 +1,4 @@
-#include "cluster/coordinator/task_homes.h"
+#include "cluster/coordinator/preferred_workers.h"
 
 #include <gmock/gmock.h>
 
@@ -14,7 +14,7 @@ class TaskHomesTest : public testing::Test {
     step.set_tasks(3);
     step.set_tasks_per_worker(3);
     for (uint32_t task = 0; const char* worker : {"a", "b", "c"}) {
-      Step::Home& home = *step.add_homes();
+      Step::Preference& home = *step.add_homes();
       home.set_worker(worker);
       home.add_tasks(task++);
     }
@@ -30,7 +30,7 @@ class TaskHomesTest : public testing::Test {
 
   const Step step_ = StepWithHomes();
   Leases leases_{step_};
-  TaskHomes homes_{step_};
+  PreferredWorkers homes_{step_};
   Address lost_;
 };
 
