@@ -1,4 +1,4 @@
-# APPROX: counting signs by bit planes
+# APPROX: counting signs by bit planes (overruled in part by [the cheaper sieve](approx-entering-lists.md))
 
 [Entering a list](approx-entering-lists.md) later changed how coordinates are picked, and cut their number. This replaced the first [sieve](approx-sieve.md), and kept its caps. The data and the machine are the same. Other cores were compiling, and a
 join's time varied by half, so variants took turns task by task inside one run, or were judged by counts.

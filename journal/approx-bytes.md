@@ -1,4 +1,6 @@
-# APPROX: centroids in bytes, and what fewer pairs are worth
+# APPROX: centroids in bytes, and what fewer pairs are worth (overruled in part by [zones](approx-zones.md))
+
+Rows and queries now weigh only the lists of their nearest zones.
 
 Text embeddings of 384 dims, k = 20, recall 0.95, on 4 cores of a busy Xeon with AMX. Times are user core-seconds of single runs. Most pairs of variants ran side by side, and then agree within 3%.
 Times in different rows were taken under different loads. [The sieve's entry](approx-sieve.md#whole-joins-of-real-embeddings) has the whole.

@@ -1,4 +1,6 @@
-# APPROX: inner rows first, and cheaper suspects
+# APPROX: inner rows first, and cheaper suspects (overruled in part by [sweeps](sweeps.md))
+
+A join of many queries now loads whole stripes, and fetches no single values.
 
 Figures are for k=20, cosine and recall 0.95, on 4 cores of a Xeon whose other cores were busy. One program's time varied by a fifth, so each change was judged by its
 functions' samples beside those of unchanged ones, in single runs. µs are core-microseconds a query. No change here alters a result.

@@ -1,6 +1,6 @@
-# APPROX: routing among many lists
+# APPROX: routing among many lists (overruled by [zones](approx-zones.md))
 
-Overruled by [zones of lists](approx-zones.md): circles of zones have replaced landmarks.
+Circles of zones have replaced landmarks.
 
 Figures are from `route_bench` on a busy Xeon with AVX-512 VNNI, where times vary by a fifth. They are core-microseconds a query, of single runs unless
 several are given. *Found* is the share of a query's lists that are truly its nearest; weighing all finds 0.9995 or more.

@@ -1,4 +1,6 @@
-# APPROX: how lists are made
+# APPROX: how lists are made (overruled in part by [zones](approx-zones.md), [spilling](approx-spilling.md) and [the index by runs](index.md))
+
+Most rows now seek their lists, some joins spill, and an index is exchanged by list.
 
 All figures are for k=20, cosine, recall 0.95, on a shared AMD EPYC with AVX-512 VNNI. "Pairs" are base rows met by
 one query. They come from NumPy experiments on 2,000 queries, using the product's k-means, and do not depend on the

@@ -1,4 +1,6 @@
-# APPROX on one machine: where the time goes, and what it took to get a tenth back
+# APPROX on one machine: where the time goes, and what it took to get a tenth back (overruled in part by [own lists](approx-copies.md))
+
+A query now gets its true list, and not a rough one.
 
 The sets are those of [approx-lists.md](approx-lists.md). Unless said otherwise, figures are CPU milliseconds from `perf` on 8
 cores of a Zen 5 whose other cores were busy, the least of two or three runs. The same binary varied by up to a third from one

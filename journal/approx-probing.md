@@ -1,4 +1,6 @@
-# APPROX: which lists a query probes
+# APPROX: which lists a query probes (overruled in part by [the exchange](exchange.md))
+
+Stripes now hold whole lists. The rule for probing stands.
 
 The sets, and what "pairs" means, are as in [approx-lists.md](approx-lists.md).
 

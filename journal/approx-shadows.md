@@ -1,6 +1,6 @@
-# APPROX: shadows of centroids, and the price of a cache line
+# APPROX: shadows of centroids, and the price of a cache line (overruled in part by [zones](approx-zones.md) and [spilling on clusters](approx-checked.md))
 
-Overruled in part by [zones of lists](approx-zones.md): zones have replaced shadows.
+Zones have replaced shadows, and spilling again needs a query for four rows.
 
 Text embeddings of 384 dims, k = 20, recall 0.95, on 4 cores of a very busy Xeon. Times are core-seconds of single runs of 350k x 2M, unless said otherwise.
 Most pairs of variants ran side by side. Different rows had different loads.

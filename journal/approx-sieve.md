@@ -1,4 +1,4 @@
-# APPROX: a sieve of signs
+# APPROX: a sieve of signs (overruled in part by [bit planes](approx-bit-planes.md))
 
 Figures are for k=20, cosine and recall 0.95, on 6 cores of a shared Zen 5 whose other cores were compiling. The same run varied by a
 quarter from one minute to the next. Counts are steady. Everything was tuned on `phrases` (350k x 2M x 384).

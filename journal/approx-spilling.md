@@ -1,4 +1,6 @@
-# APPROX: a second list for each row
+# APPROX: a second list for each row (overruled in part by [spilling on clusters](approx-checked.md) and [zones](approx-zones.md))
+
+A join now spills from a query for four rows on, and rows find both lists through zones.
 
 The data and the machine are those of [approx-sieve.md](approx-sieve.md). An [earlier try](approx-lists.md#spilling-rows-to-a-second-list)
 on small sets saw little gain.

@@ -1,4 +1,6 @@
-# APPROX: zones of lists
+# APPROX: zones of lists (overruled in part by [the work on text](text-at-full-size.md))
+
+Short rows of a small base descend the tree again.
 
 Counts are from `count_bench`: the product's k-means and router, and one limit for all queries. A join meets 1.2 to 1.5 times as many pairs, for its margins. Each count is one run with 1,000 to 5,000 queries,
 and good to about a tenth. † marks k = 1, which stands for k = 20 among 10.5 times the rows; its pairs are scaled by that. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims.

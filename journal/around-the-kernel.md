@@ -1,4 +1,6 @@
-# Around the kernel: fewer copies of queries, and fewer bytes of result
+# Around the kernel: fewer copies of queries, and fewer bytes of result (overruled in part by [small jobs](kernel-small-jobs.md))
+
+Queries are now read and checked in a step of their own.
 
 ## The problem
 

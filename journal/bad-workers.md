@@ -1,4 +1,6 @@
-# A worker that is bad, not dead
+# A worker that is bad, not dead (overruled in part by [the model of health](health-model.md))
+
+The absences for passing faults now follow one rule, and fade.
 
 ## The problem
 

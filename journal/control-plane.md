@@ -1,4 +1,6 @@
-# A control plane for one core
+# A control plane for one core (overruled in part by [one rule for copies](relief.md))
+
+Its rule for further copies of stripes has been replaced.
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# A coordinator that is bad, not dead
+# A coordinator that is bad, not dead (overruled in part by [the verdict](verdict.md))
+
+A job whose output cannot be seen now has an unknown ending.
 
 ## The problem
 

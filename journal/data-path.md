@@ -1,6 +1,6 @@
-# The data path: change it in place, or build a second one?
+# The data path: change it in place, or build a second one? (overruled by [sweeps](sweeps.md) and [inboxes](inboxes.md))
 
-Overruled by [the sweeps](sweeps.md), [the inboxes](inboxes.md) and [the rule from a quarter](rule-from-a-quarter.md): the steps below are back in the tree, and pay only together.
+The steps below are back in the tree. They pay only together, and with [the rule from a quarter](rule-from-a-quarter.md).
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# A Delta log of our own: job tags, checkpoints and clean-up
+# A Delta log of our own: job tags, checkpoints and clean-up (overruled in part by [many nights](many-nights.md))
+
+Data files now lie in `data/`, and checkpoints keep tombstones.
 
 No C or C++ Delta library was available, so nearjoin reads and writes the log itself. Times below are from
 one process on a local disk with a warm cache, on a 32-core AMD EPYC that other builds kept overloaded.

@@ -1,4 +1,4 @@
-# How the work is spread
+# How the work is spread (overruled in part by [the exchange](exchange.md) and [large fleets](large-fleets.md))
 
 This records the design of release 0.1.0. [exchange.md](exchange.md) and [large-fleets.md](large-fleets.md) say what replaced parts of it.
 

@@ -1,4 +1,4 @@
-# Paying for matches, and `-k all`
+# Paying for matches, and `-k all` (overruled in part by [cheaper streams](cheaper-streams.md))
 
 [cheaper-streams.md](cheaper-streams.md) overrules the room for six matches: a glance now sizes it.
 

@@ -1,4 +1,6 @@
-# The exchange: whole lists in each stripe
+# The exchange: whole lists in each stripe (overruled in part by [scratch](scratch.md) and [training by tasks](training.md))
+
+A stripe is now one region of lists, and a large sample is trained in branches.
 
 Real figures are single runs of the test job (4M x 50M x 64) on 100 one-core machines, with MinIO on 16 more. Their speed varies from hour
 to hour, so compare only within a table. [large-fleets.md](large-fleets.md) goes on to more machines.

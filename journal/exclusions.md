@@ -1,4 +1,6 @@
-# Vetting excluded rows
+# Vetting excluded rows (overruled in part by [crowded blocks](crowded-blocks.md))
+
+A block with far more pairs than the mean is now done in sets.
 
 ## The problem
 

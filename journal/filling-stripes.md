@@ -1,4 +1,4 @@
-# Filling stripes while the base is read
+# Filling stripes while the base is read (overruled in part by [the deal from samples](deal-from-samples.md) and [sweeps](sweeps.md))
 
 The counting after the last read is overruled by [Dealing stripes from samples](deal-from-samples.md).
 

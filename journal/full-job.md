@@ -1,4 +1,6 @@
-# What only the full job shows
+# What only the full job shows (overruled in part by [far tiles](far-tiles.md))
+
+An exact join has since been projected anew, from cheaper tiles.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# The full job on 600 machines
+# The full job on 600 machines (overruled in part by [the new data path](full-run-on-the-new-path.md))
 
 These runs had the earlier data path. [The new one](full-run-on-the-new-path.md) has run on fewer machines.
 

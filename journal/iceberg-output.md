@@ -1,4 +1,6 @@
-# Iceberg as an output: the job offers, and the client commits
+# Iceberg as an output: the job offers, and the client commits (overruled in part by [the verdict](verdict.md))
+
+The offer is now the job's verdict, and only Python deletes its parts.
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# Inboxes: the queries travel while the base is read
+# Inboxes: the queries travel while the base is read (overruled in part by [the work on text](text-at-full-size.md))
+
+The floors of parked tiles are now raised while they wait.
 
 Figures are from five cores of a Zen 5 virtual machine that others used too, over loopback. Runs of one program differed by up to a sixth in CPU time. *Old* is `5f79d8c`.
 No figure here is from a fleet, and no change here alters a row.

@@ -1,4 +1,6 @@
-# An index that stays on the workers' disks
+# An index that stays on the workers' disks (overruled in part by [later nights](later-nights.md))
+
+Runs are now dealt to workers, and not to stripes.
 
 ## The problem
 

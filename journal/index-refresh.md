@@ -1,4 +1,6 @@
-# An index that is true, quick to refresh, and opened without footers
+# An index that is true, quick to refresh, and opened without footers (overruled in part by [later nights](later-nights.md))
+
+Deletion vectors now need `--deletion-vectors`, and a refresh reads far less.
 
 Times are for 4M x 64 (1.1 GB) in one process on six cores of a shared machine, whose load was 30 to 100. Wall times vary
 by up to a factor of two, so core-seconds are given too. "The MERGE" rewrites every base file and changes one row in a hundred.

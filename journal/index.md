@@ -1,4 +1,6 @@
-# The index: stored by runs of lists
+# The index: stored by runs of lists (overruled in part by [the true refresh](index-refresh.md))
+
+The matching of rows and the marks of removed ones have been replaced.
 
 Times are from a shared 32-core machine with a load of 40 to 60, so they vary by up to a factor of two. Bytes do not.
 
@@ -43,8 +45,8 @@ first touch of pages, which on this virtual machine costs from 0.1 to 2 s a GB. 
 | 4M x 64, six busy cores | Against 0.2.0 |
 |---|---|
 | Every large buffer mapped afresh | 1.10 |
-| Large buffers from malloc, which reuses them. Dropped for `base/page_run`, which does that under any `--memory` | 0.95 |
-| `base/page_run`, with the machine at a load of 40 | 1.13 and 1.17 |
+| Large buffers from malloc, which reuses them. Dropped for `base/page_range`, which does that under any `--memory` | 0.95 |
+| `base/page_range`, with the machine at a load of 40 | 1.13 and 1.17 |
 | And a sample of this size trained in one task | 0.87 and 0.94 |
 
 Writing past the page cache would spare up to a quarter of the CPU, but the next join would then read from the disk. It was not tried.

@@ -1,4 +1,6 @@
-# The staircase: multiplying less by sharing a proof among near queries
+# The staircase: multiplying less by sharing a proof among near queries (overruled in part by [far tiles](far-tiles.md))
+
+Groups are now larger, and far tiles take a cheaper way.
 
 Timings come from 10 virtual cores of a Zen 5 that eight other jobs kept busy. The int8 peak of one core moved between
 230 and 820 Gop/s, and one configuration timed twice could differ by 40%. So options were compared by counted work,

@@ -1,4 +1,6 @@
-# Large fleets, and a store that cannot keep up
+# Large fleets, and a store that cannot keep up (overruled in part by [one rule for copies](relief.md))
+
+Its rule for further copies of stripes has been replaced.
 
 Real figures are single runs of the test job (4M x 50M x 64) on one-core virtual machines, with MinIO on 16 more. Their
 traffic goes through tunnels that use the machine's own core, about 20 ns for each byte shipped. The hosts are shared:

@@ -1,4 +1,6 @@
-# An output over many nights, and checks in parts
+# An output over many nights, and checks in parts (overruled in part by [accepting first](accept-then-plan.md))
+
+A job's turn is now stored when it is accepted.
 
 Times are from a 32-core AMD EPYC that other builds kept busy, with MinIO and nearjoin sharing six cores.
 

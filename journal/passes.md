@@ -73,7 +73,7 @@ first time took 36 to 67 CPU seconds.
 | A narrowed block stores its queries once, carries are not synced, and pieces are read into one buffer. Timed together | Cached | 58 | 249 | Carries 2.5 GB. Scoring 27 to 20 s. The load was higher |
 | Further lists are chosen once, and blocks are twice as large. The next pass is prefetched into the page cache | Limited cache | 82 | 285 | The page cache took 54 CPU seconds, in 4 KiB pages |
 | Direct calls of 256 KiB, in place of the cache and the prefetch | Direct | 78 | 231 | Only 1 GB/s: each reader also waited for fresh pages |
-| Calls of 2 MiB into a huge page, and freed pages reused (`base/page_run`). Timed together | Direct | 54 and 65 | 174 and 203 | Loading 34 to 20 s, and 25 s in the second run |
+| Calls of 2 MiB into a huge page, and freed pages reused (`base/page_range`). Timed together | Direct | 54 and 65 | 174 and 203 | Loading 34 to 20 s, and 25 s in the second run |
 | The same, at the end | Direct, and a limited cache for the rest | 74, 75, 100 | 220 to 246 | |
 
 Under EXACT, on 250k x 2.5M in 5 passes, two searches on three smaller blocks took 28.5 s, where one on two took 30.8 s and one on three 32.2 s. One search left a fifth

@@ -1,4 +1,6 @@
-# The Python package runs the program
+# The Python package runs the program (overruled in part by [Iceberg as an input](iceberg-input.md))
+
+An Iceberg table is now read in place, and not copied.
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# Scoring from scratch, and hundreds of uneven machines
+# Scoring from scratch, and hundreds of uneven machines (overruled in part by [one rule for copies](relief.md) and [sweeps](sweeps.md))
+
+Its rules for copies have been replaced, and a join of many queries fetches no single values.
 
 Figures are single runs of APPROX on machines of one core and 4 GiB, with a build that also logged a trace.
 [docs/performance.md](../docs/performance.md#clusters) has the current ones.

@@ -1,4 +1,6 @@
-# Scoring while workers are lost
+# Scoring while workers are lost (overruled in part by [churn](churn.md) and [one rule for copies](relief.md))
+
+Under churn a worker now has two blocks, and one rule gives further copies.
 
 ## The problem
 

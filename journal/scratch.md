@@ -1,4 +1,6 @@
-# Scratch: one path at any size
+# Scratch: one path at any size (overruled in part by [sweeps](sweeps.md) and [the deal from samples](deal-from-samples.md))
+
+For many queries that probe, a stripe is now a log, which is dealt by the sample.
 
 The exchange of 0.2.0 needed about five times the base in memory. A larger base fell back to passes over random stripes, which
 read the store four times and shipped every query to every stripe.

@@ -1,4 +1,4 @@
-# Streaming past a small table
+# Streaming past a small table (overruled in part by [cheaper streams](cheaper-streams.md))
 
 [cheaper-streams.md](cheaper-streams.md) overrules when a base streams, the figures, and the float32 on scratch.
 

@@ -1,4 +1,4 @@
-# Values on scratch: inner rows in spare memory
+# Values on scratch: inner rows in spare memory (overruled in part by [sweeps](sweeps.md))
 
 [Sweeps](sweeps.md) replace this for joins that probe with many queries. Figures are from a busy Xeon with a virtual disk, in single runs unless a range is given. No change here alters a digest.
 

@@ -1,4 +1,6 @@
-# The store: what pins a file, and how S3 is called
+# The store: what pins a file, and how S3 is called (overruled in part by [checksums of inputs](bugs/link-failed-a-waiting-job.md))
+
+A job that has waited can now outlast a `chmod` or a new link.
 
 ## What is a file's version?
 

@@ -1,4 +1,6 @@
-# Training the lists as a tree of tasks
+# Training the lists as a tree of tasks (overruled in part by [zones](approx-zones.md))
+
+There may now be over 65,536 lists, and most rows seek theirs.
 
 One task used to gather the whole sample and cluster it. For 12,223 lists of 256 dims the fleet waited 15 s for that, and
 at 50 MB/s about 8 s of it would be the gathering. At 65,536 lists the task needed 4 GB, which alone refused the job on machines of 3.1 GiB.

@@ -1,4 +1,6 @@
-# The transport: one-way frames over TLS with pre-shared keys
+# The transport: one-way frames over TLS with pre-shared keys (overruled in part by [moving bytes](moving-bytes.md))
+
+The network may now have several threads.
 
 ## The problem
 

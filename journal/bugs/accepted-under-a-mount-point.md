@@ -1,4 +1,4 @@
-# A job failed because its marker lay under a mount point
+# A job failed because its marker lay under a mount point (overruled in part by [the verdict](../verdict.md))
 
 **Found by** independent checks of clients' records under faults.
 

@@ -1,4 +1,4 @@
-# `cancel` waited for a silent output after a takeover, or just before the commit
+# `cancel` waited for a silent output after a takeover, or just before the commit (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent check of clients' records under faults.
 

@@ -1,4 +1,4 @@
-# A job that had decided to commit could not end once its table was deleted
+# A job that had decided to commit could not end once its table was deleted (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent test of the fixes to commits.
 

@@ -1,4 +1,4 @@
-# A job waited for ever for an output that had been deleted
+# A job waited for ever for an output that had been deleted (overruled in part by [the verdict](../verdict.md))
 
 **Found by** a reading of the project's own records, and then shown by an independent test.
 

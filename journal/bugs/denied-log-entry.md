@@ -1,4 +1,4 @@
-# A job whose log entry was denied never ended
+# A job whose log entry was denied never ended (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent check of a record of clients' requests.
 

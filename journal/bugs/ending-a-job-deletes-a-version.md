@@ -1,4 +1,4 @@
-# Ending a job deleted files of the table's current version
+# Ending a job deleted files of the table's current version (overruled in part by [the verdict](../verdict.md))
 
 **Found by** independent tests of the operator's tools, of the control plane, and of clients' histories.
 

@@ -1,4 +1,4 @@
-# A table lost committed files in the middle of its restore
+# A table lost committed files in the middle of its restore (overruled in part by [the verdict](../verdict.md))
 
 **Found by** an independent test of backup and restore.
 

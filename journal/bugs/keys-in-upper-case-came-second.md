@@ -1,4 +1,4 @@
-# Keys in upper case in the credentials file lost to those in the config file
+# Keys in upper case in the credentials file lost to those in the config file (overruled by [one identity](../one-identity.md))
 
 **Found by** an independent test of S3 settings.
 

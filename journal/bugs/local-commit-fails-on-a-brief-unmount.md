@@ -1,4 +1,4 @@
-# A job without a cluster fails if its share is away for a moment (open) (overruled by [the verdict](../verdict.md))
+# A job without a cluster fails if its share is away for a moment (overruled by [the verdict](../verdict.md))
 
 **Found by** an independent test of commits. In a sweep, 22 of 145 jobs for a table failed, and 8 of 165 for a file. None was published.
 

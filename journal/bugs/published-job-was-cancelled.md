@@ -1,4 +1,4 @@
-# A job that had published its rows ended as cancelled
+# A job that had published its rows ended as cancelled (overruled in part by [the verdict](../verdict.md))
 
 **Found by** an independent test of the fix for jobs whose log entry is denied.
 

@@ -1,4 +1,4 @@
-# APPROX missed rare matches, and reported a high recall
+# APPROX missed rare matches, and reported a high recall (overruled in part by [a sample that grows](../approx-rare-matches.md))
 
 **Found by** an independent test of indexes.
 

@@ -1,4 +1,4 @@
-# Files that a Spark stream had not committed were read
+# Files that a Spark stream had not committed were read (overruled in part by [the table of marks](../managed-folders.md))
 
 **Found by** an independent reading of the listing code, and then repeated with Spark 4.3.
 
