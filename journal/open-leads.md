@@ -4,9 +4,7 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Bounds**
 
-- `query_points.cc` gives `RoughDrift` the length after the rough rotation, where the proof needs the one before. The spare 1% covers that only while the basis's drift is under 1%.
-  In a NumPy model with 1,475 dims, Q = I - (2/d) 11' and nearly equal values, the error was 1.0057 times the bound. A random basis has a drift of 0.002. Dividing the length by 1 - drift closes the gap.
-- `--no-prune` still uses the integer filter and its drift, so it is no independent check of them, though its help says that it scores every pair in full.
+- `--no-prune` still uses the integer filter and its drift, so it is no independent check of them. `verify` is one.
 
 **Endings and records**
 

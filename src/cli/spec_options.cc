@@ -204,7 +204,8 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
       ->transform(CLI::IsMember(kStreamed).description(""));
   group.Flag("--force-scratch", "Keep rows on scratch even if they fit in memory",
              [&tuning] { tuning.set_force_scratch(true); });
-  group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });
+  group.Flag("--no-prune", "Rule out no pair before all its dimensions are multiplied as small integers",
+             [&tuning] { tuning.set_no_prune(true); });
 }
 
 void AddResultOptions(Group& job, JobSpec& spec) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/count_up.h"
+#include "kernel/prepare/query_points.h"
 #include "kernel/prepare/space.h"
 #include "kernel/target.h"
 
@@ -193,6 +194,36 @@ TEST(Rotation, AroundACentreAllowsForTheMatrix) {
     }
     EXPECT_LE(LengthOf(moved) + std::sqrt(dims) / 2 / 32000, drift);
   });
+}
+
+// The basis is the reflection I - (2/d) 11'. At these dims, its small values all lose 0.49 of a step, and so
+// do all but one of the query's. The errors add up along the query, and shorten it by 2%.
+TEST(Rotation, AQueryThatIsShortenedStaysWithinItsDrift) {
+  constexpr uint32_t kDims = 1475;
+  std::vector<double> reflection(size_t{kDims} * kDims, -2.0 / kDims);
+  for (size_t dim = 0; dim < kDims; ++dim) reflection[dim * (kDims + 1)] += 1;
+  std::vector<float> axes(size_t{64} * kDims);
+  for (size_t row = 0; row < 64; ++row) axes[row * (kDims + 1)] = 1.5;
+  const Matrix rows{axes.data(), 64, kDims};
+  const Space space(Vectors({&rows, 1}), Metric::kL2, {.rotate = true},
+                    [&](const float*, size_t, uint32_t dims, size_t stride, bool) {
+                      return Basis::Along(reflection.data(), dims, stride);
+                    });
+  ASSERT_TRUE(space.rotates());
+
+  constexpr double kUsual = 832.49 / kShortOffsetLength;
+  std::vector<float> query(kDims, kUsual);
+  query[0] = static_cast<float>(std::sqrt(1 - (kDims - 1) * kUsual * kUsual));
+  Pool pool;
+  const QueryPoints placed({query.data(), 1, kDims}, space, /*longest_row=*/1.5, /*encode=*/false, pool,
+                           /*rough=*/true);
+  const double sum = std::accumulate(query.begin(), query.end(), 0.0);
+  Point error(kDims);
+  for (uint32_t dim = 0; dim < kDims; ++dim)
+    error[dim] = placed.point(0)[dim] - (query[dim] - 2 * sum / kDims);
+  EXPECT_LT(placed.facts[0].length, 0.98);
+  EXPECT_LE(LengthOf(error), placed.facts[0].drift);
+  EXPECT_GE(LengthOf(error), 0.97 * placed.facts[0].drift);
 }
 
 TEST(Rotation, AnOffsetThatOverflowsLeavesNoFiniteLength) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 #include "base/hash.h"
 
@@ -13,6 +14,7 @@ namespace {
 using Eigen::Index;
 using Eigen::MatrixXd;
 using Eigen::VectorXd;
+using Directions = Eigen::Map<const MatrixXd>;
 
 // Prefixes pay if the strongest quarter of the directions holds this much of the energy.
 constexpr double kLeastQuarterShare = 0.42;
@@ -40,7 +42,7 @@ std::vector<Prefix> PrefixesFor(const VectorXd& energies) {
   return prefixes;
 }
 
-Array<float> LayOut(const MatrixXd& directions, size_t stride) {
+Array<float> LayOut(const Directions& directions, size_t stride) {
   Array<float> rotation(stride * stride);
   std::fill_n(rotation.data(), rotation.size(), 0.0F);
   for (Index output = 0; output < directions.cols(); ++output) {
@@ -52,7 +54,7 @@ Array<float> LayOut(const MatrixXd& directions, size_t stride) {
   return rotation;
 }
 
-ShortRotation Shorten(const MatrixXd& directions, size_t stride) {
+ShortRotation Shorten(const Directions& directions, size_t stride) {
   ShortRotation rotation{Array<int16_t>(ShortRotation::SizeFor(stride))};
   std::fill_n(rotation.codes.data(), rotation.codes.size(), 0);
   rotation.scale =
@@ -85,7 +87,7 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
   }
   const Eigen::VectorXf axis_energies = sample.rowwise().squaredNorm();
 
-  Basis basis;
+  std::vector<Prefix> prefixes;
   MatrixXd directions;
   if (screen) {
     Eigen::MatrixXf moments = Eigen::MatrixXf::Zero(dims, dims);
@@ -93,7 +95,7 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
     const Eigen::SelfAdjointEigenSolver<MatrixXd> solver(moments.cast<double>());
     const VectorXd energies = solver.eigenvalues().reverse();
     if (energies.head(dims / 4).sum() > kLeastQuarterShare * energies.sum()) {
-      basis.prefixes = PrefixesFor(energies);
+      prefixes = PrefixesFor(energies);
       directions = solver.eigenvectors().rowwise().reverse();
       // Nearly every prefix holds the strongest eighth, so mixing it costs little and evens out the codes.
       const Index head = RoundUp(DivideUp(dims, 8), 4);
@@ -104,11 +106,16 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
     if (axis_energies.maxCoeff() <= kOutlierEnergy * axis_energies.mean()) return {};
     directions = RandomOrthogonal(dims);
   }
+  Basis basis = Along(directions.data(), dims, stride);
+  if (basis.rotation.size() > 0) basis.prefixes = std::move(prefixes);
+  return basis;
+}
+
+Basis Basis::Along(const double* axes, uint32_t dims, size_t stride) {
+  const Directions directions(axes, dims, dims);
   // The proof of the bound rests on this.
   if (!((directions.transpose() * directions - MatrixXd::Identity(dims, dims)).norm() < 0x1p-30)) return {};
-  basis.rotation = LayOut(directions, stride);
-  basis.short_rotation = Shorten(directions, stride);
-  return basis;
+  return {LayOut(directions, stride), Shorten(directions, stride)};
 }
 
 uint64_t Basis::BytesToFit(size_t count, uint32_t dims) {

@@ -21,6 +21,8 @@ struct Prefix {
 struct Basis {
   // `points` holds `count` rows of `dims` values, `stride` apart.
   static Basis Fit(const float* points, size_t count, uint32_t dims, size_t stride, bool screen);
+  // `axes` holds `dims` rows of `dims` values. The basis is empty unless they are orthonormal.
+  static Basis Along(const double* axes, uint32_t dims, size_t stride);
   static uint64_t BytesToFit(size_t count, uint32_t dims);
 
   // Orthogonal but for its rounding to float32; empty to keep the axes. It is laid out by block of

@@ -48,7 +48,7 @@ void Describe(const Space& space, float longest_row, bool rough, std::span<const
       query.kind = QueryFacts::Kind::kTooLong;
       std::fill_n(point, space.stride(), 0.0F);  // Infinities would mislead the grouping.
     } else {
-      query.drift = space.Drift(query.length) + (rough ? space.RoughDrift(query.length) : 0);
+      query.drift = rough ? space.DriftOfRoughPoint(query.length) : space.Drift(query.length);
       query.sievable = space.sieves() && IsSievable(queries.stored.Slice(indices[i], 1), query.length);
       // Under l2, the biases at the origin vary too much within a panel, unless vectors have unit length.
       query.always_centred =

@@ -18,7 +18,8 @@ size_t BasisSampleRows(uint32_t dims) { return 2048 + 4 * dims; }
 
 }  // namespace
 
-Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
+Space::Space(const Vectors& base, Metric metric, const Preparation& preparation,
+             const std::function<decltype(Basis::Fit)>& fit_basis)
     : metric_(metric),
       stride_(StrideOf(base.dims(), preparation.sieve)),
       wide_(preparation.wide),
@@ -34,7 +35,7 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
     const Array<float> points(rows.size() * stride_);
     std::vector<double> squares(rows.size());
     Place(Vectors({&sample.matrix, 1}), rows, Side::kBase, points.data(), squares.data());
-    *basis_ = Basis::Fit(points.data(), rows.size(), base.dims(), stride_, preparation.screen);
+    *basis_ = fit_basis(points.data(), rows.size(), base.dims(), stride_, preparation.screen);
   }
   if (preparation.screen) basis_->prefixes.insert(basis_->prefixes.begin(), Prefix{});
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <span>
@@ -26,7 +27,8 @@ enum class Side { kBase, kQuery, kCentroid };
 class Space {
  public:
   Space() = default;
-  Space(const Vectors& base, Metric metric, const Preparation& preparation);
+  Space(const Vectors& base, Metric metric, const Preparation& preparation,
+        const std::function<decltype(Basis::Fit)>& fit_basis = Basis::Fit);
 
   static uint64_t BytesToHold(uint64_t rows, uint32_t dims);
   static uint64_t BytesToFit(uint64_t rows, uint32_t dims);
@@ -72,6 +74,11 @@ class Space {
   float Drift(float length) const { return relative_drift_ * length + absolute_drift_; }
   // How much further a rough rotation can have moved a point that is this far from its centre, or from 0.
   float RoughDrift(float length) const { return basis_->short_rotation.drift * length; }
+  // Both together, for a point that has this length after a rough rotation. That may have shortened it.
+  float DriftOfRoughPoint(float length) const {
+    const float before = length / (1 - RoughDrift(1));
+    return Drift(before) + RoughDrift(before);
+  }
   // Bounds the error of the filter's float32 sums, relative to the sizes of their terms.
   float rounding() const { return rounding_; }
   // Bounds the part of the float64 score's own error, as a value, that `rounding` does not.
