@@ -13,15 +13,17 @@ COURSE = "state activity progress seconds_left waits_for workers_lost store_faul
 
 
 def join_options(machine: Machine, job: str) -> list[str]:
+    """The word `exact` in a job's name drops the method, and `tenth` takes every tenth file of queries."""
+    words = job.split("-")
     tables = [
         "--queries",
-        queries_of(machine, job),
+        queries_of(machine, job) + ("/part-*0.parquet" if "tenth" in words else ""),
         "--base",
         f"{machine.lake}/data/base",
         "--out",
         f"{machine.lake}/out/{job}",
     ]
-    return [*tables, "-k", "20", *machine.method]
+    return [*tables, "-k", "20", *([] if "exact" in words else machine.method)]
 
 
 def crew(machine: Machine, seconds: float = 30) -> None:

@@ -98,6 +98,16 @@ def test_every_step_of_a_run_on_real_machines(run, tmp_path):
     assert (verdict["queries"], verdict["base_rows"], verdict["sampled_queries"]) == (3000, 30_000, 1000)
 
     start(WORKERS, "worker", "--options", "--threads 1 --memory 1G")
+    run("client", "submit", "--job", "exact-tenth")
+    run("client", "watch", "--job", "exact-tenth")
+    report = json.loads((tmp_path / "client/exact-tenth-report.json").read_text())
+    assert (report["method"], report["method_reason"]) == ("exact", None)
+    digest("exact-tenth")
+    share("base", "--job", "exact-tenth")
+    verdict = json.loads(run("client", "verdict", "--job", "exact-tenth"))
+    assert (verdict["queries"], verdict["sampled_queries"], verdict["recall"]) == (1000, 1000, None)
+
+    start(WORKERS, "worker", "--options", "--threads 1 --memory 1G")
     run("client", "submit", "--job", "rough")
     run("client", "watch", "--job", "rough", "--until-scored", 0, code=None)  # So small a job may have ended.
     run(WORKERS[-1], "stop")
