@@ -242,17 +242,31 @@ void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {
   Post();
 }
 
-void Delivery::Close(const Address& holder, const TileResult& result, const Candidates& found) {
-  if (!open_.contains(result.visit())) return parking_.OnAnswer(holder, result.visit());
-  OpenVisit open = std::move(open_.extract(result.visit()).mapped());
+Delivery::OpenVisit Delivery::Remove(uint64_t number, const Address& except) {
+  OpenVisit open = std::move(open_.extract(number).mapped());
   if (open.is_small) --small_ones_;
   if (open.rides) --riders_;
-  if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end()) closed_sent_at_ = sent->second;
-  closed_seconds_ += result.seconds();
   open.offered_at.merge(open.sent_at);
   open.sent_at.clear();
-  Withdraw(result.visit(), open, holder);
+  Withdraw(number, open, except);
+  return open;
+}
 
+void Delivery::KeepOnly(const std::set<uint64_t>& names) {
+  parking_.Recall([&](const Visit& visit) { return !names.contains(visit.name); });
+  parking_.TakeReturned();
+  for (auto next = open_.begin(); next != open_.end();) {
+    if (const auto& [number, open] = *next++; !names.contains(open.visit.name)) Remove(number, {});
+  }
+  Post();
+}
+
+void Delivery::Close(const Address& holder, const TileResult& result, const Candidates& found) {
+  if (!open_.contains(result.visit())) return parking_.OnAnswer(holder, result.visit());
+  const std::map<Address, double>& sent_at = open_.at(result.visit()).sent_at;
+  if (const auto sent = sent_at.find(holder); sent != sent_at.end()) closed_sent_at_ = sent->second;
+  closed_seconds_ += result.seconds();
+  const OpenVisit open = Remove(result.visit(), holder);
   if (!open.visit.may_sketch) return;
   size_t finders = result.doubted().size();
   for (size_t query = 0; query < found.queries(); ++query)

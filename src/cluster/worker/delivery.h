@@ -47,6 +47,8 @@ class Delivery {
   bool is_idle() const { return open_.empty() && parking_.is_empty(); }
   bool AwaitsHome() const;
   std::set<uint64_t> OpenNames() const;
+  // Withdraws the open visits that have other names, parked or claimed, and forgets those that were returned.
+  void KeepOnly(const std::set<uint64_t>& names);
   // Null unless the visit is open.
   const Visit* Find(uint64_t number) const;
 
@@ -88,6 +90,7 @@ class Delivery {
   void Post();
   void Offer(uint64_t number, OpenVisit& open);
   void Withdraw(uint64_t number, OpenVisit& open, const Address& except);
+  OpenVisit Remove(uint64_t number, const Address& except);
   // Also if no holder has it.
   bool IsWithSilentOnes(const OpenVisit& open) const;
   bool MayHedge(const OpenVisit& open) const;

@@ -114,8 +114,7 @@ Future<Round> Owner::BeginSpan(std::shared_ptr<const Block> block, size_t first)
     round = co_await Route(block, first);
     std::set<uint64_t> names;
     for (const Visit& visit : round.visits) names.insert(visit.name);
-    parking.Recall([&](const Visit& visit) { return !names.contains(visit.name); });
-    parking.TakeReturned();
+    delivery_.KeepOnly(names);
     names = delivery_.OpenNames();
     std::erase_if(round.visits, [&](const Visit& visit) { return names.contains(visit.name); });
   }

@@ -24,20 +24,23 @@ class ParkingTest : public Trio, Chooser {
   }
   ~ParkingTest() override { installed = nullptr; }
 
-  // Up to the block's first message.
-  void Begin() {
+  // Up to the block's first message. If `deal` is given, "owner" makes that broadcast but is not told to
+  // adopt it.
+  void Begin(std::optional<TaskId> deal = {}) {
     Revise();
     for (uint32_t step = 0; step < Block(0).step; ++step) {
+      if (deal && step == deal->step) continue;
       for (uint32_t index = 0; index < StepAt(plan, step).tasks(); ++index) {
         Make({step, index});
         for (int tick = 0; IsBlock(StepAt(plan, step)) && tick < 10; ++tick, Wait(0.1)) LoadStripe();
       }
     }
     Order("owner");
+    if (deal) Make(*deal);
     for (int tick = 0; tick < 10; ++tick, Wait(0.1)) LoadStripe();
     mail.clear();
     installed = this;
-    Order("owner", {Block(0)});
+    Order("owner", deal ? std::vector{*deal, Block(0)} : std::vector{Block(0)});
   }
 
   // Delivers all letters but those whose words begin so, which it returns.
@@ -67,6 +70,7 @@ class ParkingTest : public Trio, Chooser {
   }
 
   std::vector<std::string> seen;
+  std::vector<std::string> shortcuts;
   int pieces = 0;
 
  private:
@@ -82,7 +86,7 @@ class ParkingTest : public Trio, Chooser {
   uint64_t Size(std::string_view name, uint64_t /*least*/, uint64_t usual) override {
     return name == "piece" || name == "segment" ? 2048 : usual;
   }
-  void Note(std::string_view /*shortcut*/) override {}
+  void Note(std::string_view shortcut) override { shortcuts.emplace_back(shortcut); }
 };
 
 TEST_F(ParkingTest, AllTilesGoAheadAtOnceAndTheVisitorsWaitForTheirFloors) {
@@ -162,6 +166,26 @@ TEST_F(ParkingTest, TheTilesOfALostHolderAreParkedAtAnother) {
   Order("owner", {Block(0)});
   EXPECT_EQ(ReceiptWithin(0.6).counters().tiles(), 3);
   EXPECT_THAT(seen, Each(Not(HasSubstr("tile_batch"))));
+}
+
+TEST_F(ParkingTest, ATileThatWasClaimedUnderTheEarlyDealDoesNotCountOnceItsBlockIsRerouted) {
+  holders = {"a", "b"};
+  // The rule comes before the final deal, and no stripe fits the early one.
+  plan.mutable_approx()->add_quarter()->set_count(plan.base().rows());
+  Layout& layout = *plan.mutable_layout();
+  layout.set_answers_at_readers(true);
+  layout.set_deals_by_sample(true);
+  layout.set_most_stripe_rows(1);
+  plan.clear_steps();
+  ListSteps(plan);
+  Begin(TaskId{*FindStep(plan, Step::DEAL_BASE), 0});
+  for (int tick = 0; tick < 10; ++tick, Wait(0.1)) DeliverAllBut("result");
+  ASSERT_THAT(shortcuts, Contains("taking over"));
+
+  Order("owner", {Block(0)});
+  ASSERT_THAT(shortcuts, Contains("rerouted blocks"));
+  EXPECT_GT(ReceiptWithin(10).queries(), 0);
+  EXPECT_EQ(NextHeartbeatOf("owner").failure().message(), "");
 }
 
 TEST_F(ParkingTest, ABlockThatIsTakenAwayFreesItsRoom) {
