@@ -23,8 +23,11 @@ void RouteTable::Apply(const RouteChange& change) {
   }
   if (changes_crew || change.begins_pass() || !change.holders().empty()) ++holders_version_;
   if (change.begins_pass()) holders_.clear();
-  for (const RouteChange::Holders& holders : change.holders())
+  if (changes_crew || change.begins_pass()) all_changed_in_ = holders_version_;
+  for (const RouteChange::Holders& holders : change.holders()) {
     holders_[holders.stripe()].assign(holders.workers().begin(), holders.workers().end());
+    changed_in_[holders.stripe()] = holders_version_;
+  }
   for (const uint32_t stripe : change.turned()) {
     if (unready_.erase(stripe) == 0) unready_.insert(stripe);
   }
@@ -35,6 +38,12 @@ void RouteTable::Apply(const RouteChange& change) {
       keepers[moved.tasks(index)] = moved.workers(index);
     }
   }
+}
+
+bool RouteTable::IsRerouted(uint32_t stripe, uint64_t version) const {
+  if (version == holders_version_) return false;
+  const auto changed = changed_in_.find(stripe);
+  return all_changed_in_ > version || (changed != changed_in_.end() && changed->second > version);
 }
 
 std::vector<Address> RouteTable::HoldersOf(uint32_t stripe) const {

@@ -19,10 +19,13 @@ class RouteTable {
  public:
   void Apply(const RouteChange& change);
   void Clear() { *this = RouteTable(holders_version_ + 1); }
-  explicit RouteTable(uint64_t holders_version = 0) : holders_version_(holders_version) {}
+  explicit RouteTable(uint64_t holders_version = 0)
+      : holders_version_(holders_version), all_changed_in_(holders_version) {}
 
   // Changes whenever the workers or the holders do.
   uint64_t holders_version() const { return holders_version_; }
+  // Whether the workers or this stripe's holders have changed since that version.
+  bool IsRerouted(uint32_t stripe, uint64_t version) const;
   // In the same order on every worker, as are a stripe's holders.
   const std::vector<Address>& workers() const { return workers_; }
   bool TakesPart(const Address& worker) const { return numbers_.contains(worker); }
@@ -56,6 +59,8 @@ class RouteTable {
   std::map<uint32_t, std::vector<int32_t>> keepers_;  // By step and task.
   std::set<uint32_t> unready_;
   uint64_t holders_version_;
+  uint64_t all_changed_in_;
+  std::map<uint32_t, uint64_t> changed_in_;  // By stripe.
 };
 
 }  // namespace nearjoin

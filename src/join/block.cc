@@ -19,8 +19,8 @@ namespace nearjoin {
 namespace {
 
 // There is room for kProbesPlannedFor probes for each query that the layout plans for, and one more for every
-// kMemoryPerProbe bytes of the worker's memory. If it has over kBlocksPlannedFor blocks, they share the
-// latter.
+// kMemoryPerProbe bytes of the worker's memory. An elevator's blocks have room for all the expected probes.
+// If they are over kBlocksPlannedFor, they share the further ones.
 constexpr uint32_t kBlocksPlannedFor = 4;
 constexpr size_t kMemoryPerProbe = 1024;
 constexpr size_t kProbesPlannedFor = 64;
@@ -285,8 +285,12 @@ Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<
 size_t MostProbes(const Plan& plan) {
   const Layout& layout = plan.layout();
   const size_t sharers = layout.has_elevator() ? DivideUp(layout.blocks_per_worker(), kBlocksPlannedFor) : 1;
-  return SizeOf("probes", kProbesPlannedFor,
-                layout.span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe / sharers);
+  const double expected = layout.has_elevator() ? ExpectedProbes(plan.spec(), plan.approx().lists(),
+                                                                 plan.approx().likely_probes())
+                                                : 0;
+  const size_t planned =
+      std::max<size_t>(layout.span_rows() * kProbesPlannedFor, layout.block_rows() * expected);
+  return SizeOf("probes", kProbesPlannedFor, planned + plan.worker_bytes() / kMemoryPerProbe / sharers);
 }
 
 }  // namespace nearjoin

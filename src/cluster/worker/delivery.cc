@@ -19,6 +19,8 @@ constexpr size_t kFewestRiders = 64;
 // More queries that meet every row repay a stop, and would make large tile batches for all holders at once.
 constexpr size_t kMostRidersToAllRows = 256;
 constexpr double kOfferAgainSeconds = 1;
+// A block with more tiles that wait for elevators looks at them less often.
+constexpr size_t kTilesPerTick = 256;
 constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
 constexpr double kGuessFactor = 10;
@@ -307,12 +309,18 @@ std::set<uint64_t> Delivery::OpenNames() const {
 }
 
 void Delivery::Tick() {
+  if (++ticks_ * kTilesPerTick < riders_ + parking_.tiles().size()) return;
+  ticks_ = 0;
   parking_.Tick();
   const double now = context_.runtime.Now();
-  const bool rerouted = std::exchange(holders_version_, context_.routes().holders_version()) !=
-                        context_.routes().holders_version();
+  const uint64_t version = std::exchange(holders_version_, context_.routes().holders_version());
   for (auto& [number, open] : open_) {
-    if (open.packing) continue;
+    // Riders are too many to offer again for a change to some other stripe.
+    const bool rerouted =
+        open.rides ? context_.routes().IsRerouted(open.visit.stripe, version) : version != holders_version_;
+    // A holder owes no word before its elevator comes, so it is tested only when the offer is repeated.
+    const bool only_waits = open.rides && open.sent_at.empty() && !rerouted && now < open.offer_again_at;
+    if (open.packing || only_waits) continue;
     const auto is_lost = [&, stripe = open.visit.stripe](const auto& entry) {
       return context_.peers.IsLost(entry.first, entry.second) ||
              (rerouted && !context_.routes().Holds(entry.first, stripe));

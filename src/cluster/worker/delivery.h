@@ -117,6 +117,7 @@ class Delivery {
   SketchingOdds odds_;
   size_t small_ones_ = 0;  // Of the open visits.
   size_t riders_ = 0;
+  size_t ticks_ = 0;              // Since the last look at the tiles.
   uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
   uint64_t tiles_redone_ = 0;
   Scope scope_;

@@ -258,11 +258,12 @@ bool Holder::Serve(const Elevator::Line& line) {
   std::vector<Ticket> joined;
   uint64_t excluded_bytes = 0;
   for (double queries = 0; const Ticket& ticket : line.tickets) {
+    if (!ticket.is_parked) continue;
     queries += ticket.queries;
     excluded_bytes += ticket.excluded_bytes;
     const bool is_full =
         queries > most || 2 * excluded_bytes > context_.plan().bounds().block_exclusion_bytes();
-    if (!ticket.is_parked || (!joined.empty() && Pays("ending a join", is_full))) break;
+    if (!joined.empty() && Pays("ending a join", is_full)) break;
     joined.push_back(ticket);
   }
   if (ShareOutRoom(joined) > RoomLeft()) return false;

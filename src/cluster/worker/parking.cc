@@ -46,7 +46,7 @@ TileKey::Standing Parking::StandingOf(const Visit& visit) const {
 
 void Parking::AddTo(TileKeys& keys, uint64_t number, const Tile& tile, TileKey::Standing standing) const {
   TileKey& key = AddKey(keys, task_, tile.visit.stripe, number);
-  key.set_queries(tile.visit.subset->SizeAmong(span_->size()));
+  key.set_queries(QueriesOf(tile.visit));
   key.set_excluded_bytes(tile.visit.excluded_bytes);
   key.set_standing(standing);
   key.set_is_parked(standing != TileKey::SPARE);
@@ -83,14 +83,42 @@ void Parking::NoteWait(const Tile& tile) {
   wait.Add(at - tile.due_since);
 }
 
+// A small tile gains the most from being parked, since it then shares its messages and its search.
+size_t Parking::MostQueriesToPark(const std::vector<Visit>& visits) const {
+  const Layout& layout = context_.layout();
+  if (layout.inbox_bytes() == 0) return 0;
+  if (!layout.inbox_on_scratch() || visits.empty()) return SIZE_MAX;
+  const Address& self = context_.runtime.address();
+  const size_t blocks = std::min<size_t>(
+      layout.blocks_per_worker(),
+      DivideUp(StepAt(context_.plan(), task_.step).tasks(), context_.plan().fleet().workers()));
+  const uint64_t room = SizeOf("parked queries", 64, layout.inbox_bytes() / blocks / BytesOfQuery());
+  uint64_t taken = 0;
+  for (const auto& [number, tile] : tiles_) taken += tile.holder != self ? QueriesOf(tile.visit) : 0;
+  std::vector<size_t> sizes;
+  for (const Visit& visit : visits) {
+    if (!context_.routes().Holds(self, visit.stripe)) sizes.push_back(QueriesOf(visit));
+  }
+  std::ranges::sort(sizes);
+  for (const size_t size : sizes) {
+    if ((taken += size) > room) return size - 1;
+  }
+  return SIZE_MAX;
+}
+
+uint64_t Parking::BytesOfQuery() const {
+  return DivideUp(BytesToCopy(span_->queries().batch), span_->size());
+}
+
 void Parking::Distribute(std::vector<Visit>& visits) {
   const Address& self = context_.runtime.address();
+  const size_t most_queries = MostQueriesToPark(visits);
   std::map<Address, uint64_t> tile_batch_for;
   std::set<Address> homes;
   std::erase_if(visits, [&](const Visit& visit) {
     if (visit.subset->probes.size() == 0 || visit.may_sketch) return false;
     const std::vector<Address> holders = HoldersFor(visit.stripe);
-    if (holders.empty() || (holders.front() != self && context_.layout().inbox_bytes() == 0)) return false;
+    if (holders.empty() || (holders.front() != self && QueriesOf(visit) > most_queries)) return false;
     const uint64_t tile_batch =
         tile_batch_for.try_emplace(holders.front(), context_.runtime.Random()).first->second;
     const uint64_t number = context_.runtime.Random();
@@ -138,7 +166,7 @@ Detached Parking::Ship(uint64_t tile_batch, Address holder) {
   const auto members = std::make_shared<const std::vector<uint32_t>>(MembersOfAny(*span_, subsets));
   if (std::ranges::count(keys.keys(), TileKey::FLOORLESS, &TileKey::standing) > 0)
     tile_batches_.at(tile_batch).members = *members;
-  const uint64_t row_bytes = DivideUp(BytesToCopy(span_->queries().batch), span_->size());
+  const uint64_t row_bytes = BytesOfQuery();
   const size_t step = DivideUp(
       SizeOf("piece", 256, std::min(kPieceBytes, context_.plan().worker_bytes() / kMemoryPerPiece + 1)),
       row_bytes);
@@ -305,11 +333,12 @@ void Parking::OfferSpare(uint64_t number, Tile& tile, bool widens) {
 void Parking::Tick() {
   const double now = context_.runtime.Now();
   const RouteTable& routes = context_.routes();
-  const bool rerouted = std::exchange(holders_version_, routes.holders_version()) != routes.holders_version();
-  if (rerouted) {
+  const uint64_t version = std::exchange(holders_version_, routes.holders_version());
+  const auto is_rerouted = [&](const Tile& tile) { return routes.IsRerouted(tile.visit.stripe, version); };
+  if (version != holders_version_) {
     // A stripe that must be loaded again gives its tiles time to go ahead once more.
-    auto homeless =
-        WithdrawAll([&](const Tile& tile) { return !routes.Holds(tile.holder, tile.visit.stripe); });
+    auto homeless = WithdrawAll(
+        [&](const Tile& tile) { return is_rerouted(tile) && !routes.Holds(tile.holder, tile.visit.stripe); });
     Distribute(homeless);
     Return(std::move(homeless));
   }
@@ -334,7 +363,7 @@ void Parking::Tick() {
       AddTo(offers_[tile.holder], number, tile, standing);
       reminded_.try_emplace(tile.holder, now);
     }
-    if (reminds || rerouted || !tile.has_spares) OfferSpare(number, tile, reminds);
+    if (reminds || is_rerouted(tile) || !tile.has_spares) OfferSpare(number, tile, reminds);
   }
   Post();
 }

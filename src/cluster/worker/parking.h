@@ -78,6 +78,10 @@ class Parking {
   // The PreferredHolders for this block. Those that have lately been far behind the others come last.
   std::vector<Address> HoldersFor(uint32_t stripe) const;
   void NoteWait(const Tile& tile);
+  size_t QueriesOf(const Visit& visit) const { return visit.subset->SizeAmong(span_->size()); }
+  uint64_t BytesOfQuery() const;
+  // In one tile, so that the block keeps within its share of the inboxes.
+  size_t MostQueriesToPark(const std::vector<Visit>& visits) const;
   void Distribute(std::vector<Visit>& visits);
   Detached Ship(uint64_t tile_batch, Address holder);
   // False if the holder will not have it.

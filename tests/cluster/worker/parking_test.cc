@@ -148,6 +148,14 @@ TEST_F(ParkingTest, WhatAFullInboxDeclinesGoesAsOrdinaryTiles) {
   EXPECT_THAT(seen, Contains("tile_batch from owner to a"));
 }
 
+TEST_F(ParkingTest, ABlockSendsNothingAheadForWhichTheInboxesHaveNoRoom) {
+  plan.mutable_layout()->set_inbox_on_scratch(true);
+  plan.mutable_layout()->set_inbox_bytes(100);
+  Begin();
+  EXPECT_EQ(ReceiptWithin(1).counters().tiles(), 3);
+  EXPECT_EQ(pieces, 0);
+}
+
 TEST_F(ParkingTest, AnIdleCopyTakesOverFromAHolderThatDoesNotAnswer) {
   holders = {"a", "b"};
   Begin();
