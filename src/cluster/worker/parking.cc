@@ -101,7 +101,8 @@ size_t Parking::MostQueriesToPark(const std::vector<Visit>& visits) const {
   }
   std::ranges::sort(sizes);
   for (const size_t size : sizes) {
-    if ((taken += size) > room) return size - 1;
+    taken += size;
+    if (taken > room) return size - 1;
   }
   return SIZE_MAX;
 }
