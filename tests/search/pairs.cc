@@ -83,6 +83,7 @@ std::vector<Shortcut> Shortcuts() {
           {"groups apart", kExact, {"--match-on"}},
           {"slices", kExact, {"--match-on"}},
           {"equal queries", kExact, {"--match-on", "--where"}},
+          {"scattered stripes", kExact, {"--match-on"}},
           {"sketches", kExact, {"--match-on"}},
           {"second round", kApprox, {"--nprobe"}},
           {"own list", kApprox},

@@ -67,9 +67,11 @@ bool PassPlacement::Place(const TaskBoard& board) {
     const auto receipt = board.receipts().find({step, 0});
     if (receipt == board.receipts().end()) continue;
     const Receipt& found = receipt->second;
-    if (found.stripe_loads().empty() && found.home_stripes().empty()) continue;
+    if (found.stripe_loads().empty() && found.home_stripes().empty() && found.stripe_order().empty())
+      continue;
     if (!found.stripe_loads().empty()) copies_->Weigh(found.stripe_loads());
-    if (!found.stripe_order().empty()) copies_->Group(found.stripe_order());
+    if (const auto& order = found.stripe_order(); !order.empty())
+      job_.plan.has_approx() ? copies_->Group(order) : copies_->Scatter(order);
     if (!found.home_stripes().empty())
       home_stripes_.assign(found.home_stripes().begin(), found.home_stripes().end());
     next_to_weigh_ = step + 1;

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "base/hash.h"
 #include "cluster/timeouts.h"
@@ -178,6 +179,22 @@ void StripeCopies::FillCacheOwners(double now) {
     if (copies_[index].empty() && cache_owner != held_.end() &&
         cache_owner->second.size() < layout_.stripes_per_worker())
       Assign(cache_owner->first, index, now);
+  }
+}
+
+// Every worker's stripes are then evenly spaced, so each has its share of any dear region.
+void StripeCopies::FillInRotation(double now) {
+  std::vector<Address> takers(std::views::keys(held_).begin(), std::views::keys(held_).end());
+  std::ranges::sort(takers, {}, [&](const Address& worker) { return Hash(worker, seed_); });
+  const size_t share =
+      std::min<size_t>(layout_.max_stripes_per_worker(), DivideUp(copies_.size(), takers.size()));
+  for (size_t next = 0; const uint32_t stripe : scattered_) {
+    const uint32_t index = stripe - first_stripe_;
+    if (index >= copies_.size() || !copies_[index].empty()) continue;
+    const Address& taker = takers[next++ % takers.size()];
+    if (held_.at(taker).size() >= share) continue;
+    NoteShortcut("scattered stripes");
+    Assign(taker, index, now);
   }
 }
 
@@ -379,6 +396,7 @@ void StripeCopies::Repair(double now, bool is_churned) {
   needs_repair_ |= were_lives_short && !are_lives_short_;
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
   FillCacheOwners(now);
+  if (!placed_) FillInRotation(now);
   if (is_churned) Fill(now, /*parts_cohorts=*/true);
   Fill(now, /*parts_cohorts=*/false);
   for (int round = 0;

@@ -30,6 +30,8 @@ class StripeCopies {
   // Neighbours in this order are placed together, since a query is sent once to a holder of several stripes.
   // Call it after Weigh.
   void Group(std::span<const uint32_t> stripes);
+  // Neighbours in this order first go to different workers, since they cost an exact join about the same.
+  void Scatter(std::span<const uint32_t> stripes) { scattered_.assign(stripes.begin(), stripes.end()); }
   // Call this once holders can begin to load.
   void StartLoading(double now);
   // Takes the predicted shares of the work, of the stripes of all passes. They are equal until then.
@@ -91,6 +93,7 @@ class StripeCopies {
   bool IsReady(uint32_t index) const;
   void Assign(const Address& worker, uint32_t index, double now);
   void FillCacheOwners(double now);
+  void FillInRotation(double now);
   bool CameWithAHolder(const Address& worker, uint32_t index) const;
   double MostLoadOfCopy() const;
   void Fill(double now, bool parts_cohorts);
@@ -121,6 +124,7 @@ class StripeCopies {
   std::vector<std::map<Address, Copy>> copies_;  // By index within the pass.
   std::vector<double> loads_;
   std::map<uint32_t, std::vector<uint32_t>> groups_;  // Of each index.
+  std::vector<uint32_t> scattered_;
   std::map<Address, std::set<uint32_t>> held_;
   std::map<Address, std::set<uint32_t>> retiring_;
   std::map<Address, double> slowness_;  // Of slow holders at their worst, against the median worker.

@@ -78,17 +78,21 @@ Yield DealBase(const RunningTask& task) {
   const Deal deal(StripesAreRuns(plan)            ? DealOfRuns(plan, broadcasts.lists())
                   : task.known() && !task.input() ? broadcasts.base_deal->stored()
                                                   : NewDeal(task));
-  // In a plain exact join every query visits every stripe, so the loads are equal.
-  const bool is_uneven = plan.has_approx() || !plan.spec().match_on().empty();
   const bool is_weighed =
       task.input() && broadcasts.early_deal && broadcasts.early_deal->NameOfCuts() == deal.NameOfCuts();
-  if (deal.stored().parts() == 0 || !is_uneven || is_weighed || plan.fleet().workers() == 1)
-    return YieldOf(deal.stored());
+  if (deal.stored().parts() == 0 || is_weighed || plan.fleet().workers() == 1) return YieldOf(deal.stored());
+  Receipt receipt;
+  // In a plain exact join every query visits every stripe. No count tells which are dear, but neighbours are
+  // alike. A stripe of several runs has no neighbours.
+  if (!plan.has_approx() && plan.spec().match_on().empty()) {
+    if (PaysInPlan("scattered stripes", plan.layout().runs_per_stripe() == 1))
+      *receipt.mutable_stripe_order() = deal.stored().part_of_run();
+    return YieldOf(deal.stored(), std::move(receipt));
+  }
   const ListCounts routed = ListCounts::In(RoutesAhead(plan) && task.input() ? task.inputs.back() : nullptr);
   const std::vector<float> loads = routed.rows.empty() && broadcasts.query_deal
                                        ? LoadsByCounts(deal, *broadcasts.query_deal)
                                        : LoadsByRoutes(deal, broadcasts.lists(), routed);
-  Receipt receipt;
   receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
   if (plan.has_approx()) *receipt.mutable_stripe_order() = deal.stored().part_of_run();
   if (plan.has_approx() && broadcasts.query_deal) {

@@ -495,6 +495,39 @@ TEST(StripeCopies, HotStripesAreSpreadAndColdNeighboursHeldTogetherWithEvenLoads
   EXPECT_GT(together, loads.size() * 2 / 3);
 }
 
+TEST(StripeCopies, ScatteredNeighboursShareNoWorkerInAnyPass) {
+  constexpr uint32_t kWorkers = 40;
+  constexpr uint32_t kStripes = 9 * kWorkers;
+  std::vector<uint32_t> order = CountUpTo(2 * kStripes);
+  std::mt19937 random(0);
+  for (const uint32_t pass : {0, 1})
+    std::ranges::shuffle(std::span(order).subspan(pass * kStripes, kStripes), random);
+  for (const uint32_t pass : {0, 1}) {
+    StripeCopies placement(LayoutOf(kStripes, 9, 12), pass, 1);
+    placement.Scatter(order);
+    for (const Address& worker : AddWorkers(placement, kWorkers))
+      EXPECT_THAT(StripesOf(placement, worker), testing::SizeIs(9));
+    EXPECT_THAT(Copies(placement), Each(1));
+    const auto holders = placement.Holders();
+    for (uint32_t first = pass * kStripes; first + kWorkers <= (pass + 1) * kStripes; ++first) {
+      std::set<Address> near;
+      for (const uint32_t stripe : std::span(order).subspan(first, kWorkers))
+        near.insert(holders.at(stripe)[0]);
+      EXPECT_EQ(near.size(), kWorkers);
+    }
+  }
+}
+
+TEST(StripeCopies, ScatteringLeavesWhatIsHeldAndOverfillsNoWorker) {
+  StripeCopies placement(LayoutOf(9, 3, 3), 0, 1);
+  placement.Add("warm", Holding({4, 5, 6}), 0);
+  placement.Scatter(CountUpTo(9));
+  for (const Address& worker : AddWorkers(placement, 2))
+    EXPECT_THAT(StripesOf(placement, worker), testing::SizeIs(3));
+  EXPECT_THAT(StripesOf(placement, "warm"), ElementsAre(4, 5, 6));
+  EXPECT_THAT(Copies(placement), Each(1));
+}
+
 TEST(StripeCopies, ASmallerHotClusterIsSpreadOverMostWorkersToo) {
   std::vector<float> loads(180, 0.75F * 60 / 174);
   std::fill_n(loads.begin(), 6, 0.25F * 60 / 6);
