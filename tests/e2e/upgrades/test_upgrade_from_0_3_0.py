@@ -4,6 +4,7 @@ That release wrote release_0_3_0/ through bucket_samples.py.
 """
 
 import json
+import shutil
 
 import pytest
 from bucket_samples import (
@@ -24,7 +25,7 @@ from bucket_samples import (
 )
 from deltalake import DeltaTable
 from harness import BINARY, CANCELLED, E2E, INPUT, wait_until
-from oracle import read_rows, rows_of
+from oracle import brute_force, read_rows, rows_of
 from test_upgrade_from_2475b0b import expected, rows_in, stored
 
 from nearjoin import wait
@@ -75,6 +76,17 @@ def test_a_join_takes_its_rows_from_that_index(nearjoin, minio, tmp_path, option
         if key.startswith("index/data/"):
             minio.client.delete_object(Bucket=BUCKET, Key=key)
     assert "index/data/" in nearjoin.run(*join, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("queries", [1, 2], ids=["codes", "rows"])
+def test_a_worker_keeps_its_cache_of_that_index(nearjoin, minio, start_cluster, tmp_path, queries):
+    cache = shutil.copytree(RELEASE / "cache", tmp_path / "cache")
+    client = ["--cluster", start_cluster(1, "--threads", 1, "--cache", cache).file]
+    put_table(minio, "batch.parquet", batch := stored(minio, "queries.parquet").slice(0, queries))
+    tables = ["--queries", f"{ROOT}/batch.parquet", "--base", f"{ROOT}/items", *THROUGH_INDEX]
+    report = nearjoin.json("join", *tables, "-k", queries, "--out", tmp_path / "out", *client)
+    assert read_rows(tmp_path / "out") == brute_force(batch, stored(minio, "items"), queries)
+    assert report["bytes_from_cache"] > 0
 
 
 def test_that_index_is_refreshed_and_cleaned(nearjoin, minio, tmp_path):
