@@ -318,20 +318,23 @@ void Delivery::Tick() {
     // Riders are too many to offer again for a change to some other stripe.
     const bool rerouted =
         open.rides ? context_.routes().IsRerouted(open.visit.stripe, version) : version != holders_version_;
+    const bool is_due = now >= open.offer_again_at;
     // A holder owes no word before its elevator comes, so it is tested only when the offer is repeated.
-    const bool only_waits = open.rides && open.sent_at.empty() && !rerouted && now < open.offer_again_at;
+    const bool only_waits = open.rides && open.sent_at.empty() && !rerouted && !is_due;
     if (open.packing || only_waits) continue;
-    const auto is_lost = [&, stripe = open.visit.stripe](const auto& entry) {
+    const auto is_lost = [&, stripe = open.visit.stripe](bool needs_stripe, const auto& entry) {
       return context_.peers.IsLost(entry.first, entry.second) ||
-             (rerouted && !context_.routes().Holds(entry.first, stripe));
+             (needs_stripe && !context_.routes().Holds(entry.first, stripe));
     };
-    const bool abandoned = std::erase_if(open.sent_at, is_lost) > 0 && open.sent_at.empty();
+    // A holder that gives up a stripe still answers the tiles that it has taken.
+    const bool abandoned =
+        std::erase_if(open.sent_at, std::bind_front(is_lost, is_due)) > 0 && open.sent_at.empty();
     // Calling IsLost also pings a holder that never claims, and gets it reported if it stays silent.
-    const bool some_are_lost = std::ranges::count_if(open.offered_at, is_lost) > 0;
+    const bool some_are_lost = std::ranges::count_if(open.offered_at, std::bind_front(is_lost, rerouted)) > 0;
     const bool has_new_holders = rerouted && open.sent_at.empty() &&
                                  (some_are_lost || open.rounds > 1 || open.offered_at.size() < kFirstOffers);
     const bool fails_over = !open.sent_at.empty() && open.rounds == 0 && IsWithSilentOnes(open);
-    if (now >= open.offer_again_at || abandoned || fails_over || has_new_holders) Offer(number, open);
+    if (is_due || abandoned || fails_over || has_new_holders) Offer(number, open);
   }
   Post();
 }

@@ -109,7 +109,7 @@ void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
 
 // A ticket that comes again keeps its place, unless its standing has risen.
 void Holder::Queue(Ticket ticket) {
-  if (running_.contains(ticket) || claimed_at_.contains(ticket)) return inbox_.Drop(ticket);
+  if (running_.contains(ticket) || claimed_.contains(ticket)) return inbox_.Drop(ticket);
   if (const Ticket* waiting = elevator_.Find(ticket);
       waiting != nullptr && waiting->is_parked == ticket.is_parked) {
     const auto is_last = [](const Ticket& one) { return one.standing >= TileKey::FLOORLESS; };
@@ -125,7 +125,7 @@ void Holder::Queue(Ticket ticket) {
 
 void Holder::Forget(const Ticket& ticket) {
   offers_.erase(ticket);
-  claimed_at_.erase(ticket);
+  claimed_.erase(ticket);
   elevator_.Remove(ticket);
   inbox_.Drop(ticket);
 }
@@ -162,7 +162,7 @@ double Holder::ShareOutRoom(std::span<Ticket> tile_batch) const {
 
 double Holder::RoomLeft() const {
   double room = context_.layout().tiles_per_worker();
-  for (const auto& [ticket, claimed_at] : claimed_at_) room -= ticket.room;
+  for (const auto& [ticket, claim] : claimed_) room -= ticket.room;
   for (const auto& [ticket, wanted] : running_) room -= ticket.room;
   return room;
 }
@@ -209,7 +209,7 @@ void Holder::ClaimMore() {
   // Tiles that no other worker could score go first.
   if (!TakesTiles() || !ClaimOffers(/*shared=*/false) || !ClaimOffers(/*shared=*/true)) return;
   for (const Elevator::Line* line = nullptr; line == nullptr || (Serve(*line) && RoomLeft() > 0);) {
-    const bool is_idle = running_.empty() && claimed_at_.empty();
+    const bool is_idle = running_.empty() && claimed_.empty();
     line = elevator_.Steer(is_idle ? std::optional(context_.runtime.Now() - idle_since_) : std::nullopt);
     if (line == nullptr) return;
   }
@@ -240,7 +240,7 @@ bool Holder::Claim(std::vector<Ticket> tile_batch) {
   TellOwners(context_.peers, &PeerMessage::mutable_claim, tile_batch);
   for (const Ticket& ticket : tile_batch) {
     Forget(ticket);
-    claimed_at_[ticket] = context_.runtime.Now();
+    claimed_[ticket] = {context_.runtime.Now(), StripeAt(ticket.stripe)};
   }
   return true;
 }
@@ -322,6 +322,7 @@ void Holder::ScoreParked(std::vector<Ticket> tickets) {
 
 void Holder::OnTileBatch(const Address& owner, TileBatch tile_batch) {
   std::vector<Ticket> tickets;
+  StripesByNumber stripes;
   bool is_unasked = false;
   bool needs_stop = elevator_.is_opening();
   // A tile batch that comes after its claim has lapsed took at least that long.
@@ -329,9 +330,11 @@ void Holder::OnTileBatch(const Address& owner, TileBatch tile_batch) {
   for (const TileKey& key : tile_batch.tiles().keys()) {
     Ticket& ticket = tickets.emplace_back(owner, tile_batch.tiles().task(), key);
     is_unasked = key.queries() > 0;
-    needs_stop |= StripeAt(ticket.stripe) && !StripeAt(ticket.stripe)->is_coded();
-    if (const auto claim = claimed_at_.find(ticket); claim != claimed_at_.end()) {
-      waited = context_.runtime.Now() - claim->second;
+    auto& stripe = stripes.try_emplace(ticket.stripe, StripeAt(ticket.stripe)).first->second;
+    needs_stop |= stripe && !stripe->is_coded();
+    if (const auto claim = claimed_.find(ticket); claim != claimed_.end()) {
+      waited = context_.runtime.Now() - claim->second.at;
+      if (!stripe) stripe = claim->second.stripe;
       ticket = claim->first;
     }
     Forget(ticket);
@@ -346,8 +349,8 @@ void Holder::OnTileBatch(const Address& owner, TileBatch tile_batch) {
   std::vector<Ticket> declined;
   for (int next = 0; const Ticket& ticket : tickets) {
     TileSearch search{
-        {ticket}, StripeAt(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
-    if (!search.stripe && is_unasked) declined.push_back(ticket);
+        {ticket}, stripes.at(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
+    if (!search.stripe && !running_.contains(ticket)) declined.push_back(ticket);
     if (!search.stripe || running_.contains(ticket)) continue;
     if (owner == context_.runtime.address()) {
       const auto input = OwnInputOf(ticket);
@@ -440,7 +443,7 @@ void Holder::Tick() {
   inbox_.Tick();
   idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
   const double lapsed_before = now - std::max(kClaimSeconds, claim_latency_.Late(0));
-  std::erase_if(claimed_at_, [&](const auto& claim) { return claim.second < lapsed_before; });
+  std::erase_if(claimed_, [&](const auto& claim) { return claim.second.at < lapsed_before; });
   // Stale tickets can go, because owners repeat any offer that is still open. Routes may come before orders.
   const auto is_stale = [&](const Ticket& ticket) {
     return !context_.routes().TakesPart(ticket.owner) ||
@@ -462,7 +465,7 @@ double Holder::IdleSeconds() const {
 
 void Holder::Describe(Heartbeat& heartbeat) const {
   for (const auto& [stripe, loader] : loaders_) loader.Describe(heartbeat);
-  heartbeat.set_wound_down(winds_down_ && claimed_at_.empty() && running_.empty());
+  heartbeat.set_wound_down(winds_down_ && claimed_.empty() && running_.empty());
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());

@@ -35,7 +35,7 @@ class Holder : public Duty {
       : context_(context),
         kept_(std::move(kept)),
         owner_of_(std::move(owner_of)),
-        loading_(context, relay, [this] { return !claimed_at_.empty(); }) {}
+        loading_(context, relay, [this] { return !claimed_.empty(); }) {}
 
   void Follow(const Orders& orders) override;
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
@@ -59,6 +59,12 @@ class Holder : public Duty {
 
     double seconds = 0;
     double queries = 0;
+  };
+
+  struct Claimed {
+    double at = 0;
+    std::shared_ptr<const StripeLog>
+        stripe;  // The tile is scored even if the worker gives that up meanwhile.
   };
 
   // Null unless it is ready.
@@ -117,7 +123,7 @@ class Holder : public Duty {
                  ClaimMore();
                }};
   std::set<Ticket> offers_;
-  std::map<Ticket, double> claimed_at_;
+  std::map<Ticket, Claimed> claimed_;
   Latency claim_latency_;
   Latency stop_seconds_;
   Latency laps_;  // For a full tile.

@@ -60,6 +60,28 @@ TEST_F(OwnerTest, TheTileOfAHolderThatLeavesTheJobGoesToAnotherAtOnce) {
   EXPECT_EQ(FinalReceipt().queries(), 4);
 }
 
+TEST_F(OwnerTest, AHolderThatGivesUpTheStripeStillScoresTheTileThatItClaimed) {
+  const Letter tile = TileForA();
+  bystanders = {"a"};
+  holders = {"b"};
+  Order("a");
+  Order("owner", {Block(0)});
+  Deliver(tile);
+  Wait(0.5);
+  EXPECT_THAT(Mail(), ElementsAre("result from a to owner"));
+  EXPECT_EQ(FinalReceipt().counters().tiles_redone(), 0);
+}
+
+TEST_F(OwnerTest, ALostTileOfAHolderThatGaveUpTheStripeGoesToAnother) {
+  TileForA();
+  bystanders = {"a"};
+  holders = {"b"};
+  Order("owner", {Block(0)});
+  Wait(1.5);
+  EXPECT_THAT(Mail(), ElementsAre("offer from owner to b"));
+  EXPECT_EQ(FinalReceipt().queries(), 4);
+}
+
 TEST_F(OwnerTest, AResultFromOtherRowsIsNeverWritten) {
   Deliver(TileForA());
   Letter result = Take("result from a to owner");

@@ -98,6 +98,7 @@ class Trio : public testing::Test {
       for (auto& of_stripe : *change.mutable_holders()) of_stripe.add_workers(change.joined_size());
       change.add_joined(holder);
     }
+    for (const Address& bystander : bystanders) change.add_joined(bystander);
     Deliver({"leader", worker, std::move(routes)});
     Deliver({"leader", worker, std::move(message)});
   }
@@ -149,7 +150,8 @@ class Trio : public testing::Test {
   MemoryStore store;
   Plan plan;
   std::vector<Address> holders{"a", "b"};
-  std::vector<Address> sources;  // Of the holdings in the next orders.
+  std::vector<Address> bystanders;  // They take part, and hold nothing.
+  std::vector<Address> sources;     // Of the holdings in the next orders.
   uint32_t store_permits = 1;
   bool loses_blocks = false;
   bool answers_pings = true;
