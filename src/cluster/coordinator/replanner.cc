@@ -108,6 +108,8 @@ Detached Replanner::Revise(QueuedJob& job, const Scheduler* scheduler, std::vect
   on_revised_(*same);
   same->useless_workers = 0;
   same->shortage.reset();
+  // An amended plan keeps its fleet, but has other work.
+  if (amendment) same->fleet.weighed = 0;
   // A plan for other workers may use those that sat out.
   if (!amendment) same->figures.mutable_report()->clear_sat_out();
 }
