@@ -25,6 +25,8 @@ constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
 
 constexpr double kMinReadBytes = kMiB;
 constexpr double kMostChunksPerPage = 8;
+constexpr double kMostChunkGrowth = 17.0 / 16;
+constexpr double kLargerCuts = 257.0 / 256;  // Than their mean, which a short last file lowers.
 constexpr double kMaxReadBytes = 256 * kMiB;
 // Every reader is asked for a piece by every stripe or block, so rows that are exchanged come in large reads.
 constexpr double kMinExchangedReadBytes = 16 * kMiB;
@@ -117,6 +119,14 @@ struct Placer : MemoryBudget {
                      working_bytes / 4.0 / at_once});
   }
 
+  // The rows between two cuts are split evenly, so a limit just short of a share would give far smaller
+  // chunks.
+  double GrownToAShare(double rows) const {
+    if (shape.uncut_base_rows <= rows) return rows;
+    const double share = kLargerCuts * shape.uncut_base_rows / std::floor(shape.uncut_base_rows / rows);
+    return share <= kMostChunkGrowth * rows ? share : rows;
+  }
+
   uint64_t ChunkRows(const Layout& layout, uint32_t workers) const {
     const double readers = static_cast<double>(workers) * fleet.threads() * (fleet.threads() > 1 ? 4 : 1);
     double largest = SmallReadBytes(shape.all_base_bytes());
@@ -138,6 +148,7 @@ struct Placer : MemoryBudget {
     const double page = std::min(kMinReadBytes, shape.uncut_base_rows * shape.row_bytes());
     double rows =
         std::min(largest, std::max({smallest, share, page / kMostChunksPerPage})) / shape.row_bytes();
+    if (layout.base_on_scratch()) rows = GrownToAShare(rows);
     // Stripes of chunks are even only if each has several.
     if (!layout.exchanges_base() && layout.stripes() > 1)
       rows = std::min(rows, std::ceil(shape.base_rows / (4.0 * layout.stripes())));
@@ -146,9 +157,12 @@ struct Placer : MemoryBudget {
 
   uint64_t ReadingBytes(const Layout& layout) const {
     const double chunk_bytes = layout.chunk_rows() * shape.row_bytes();
-    return layout.base_on_scratch() && chunk_bytes > SmallReadBytes(shape.all_base_bytes())
-               ? kCopiesWhileMoving * reads * chunk_bytes
-               : 0;
+    const double small = SmallReadBytes(shape.all_base_bytes());
+    if (!layout.base_on_scratch() || chunk_bytes <= small) return 0;
+    // A small chunk that has only grown is still read in the working memory, but for its growth.
+    const bool has_only_grown = layout.chunk_rows() <= GrownToAShare(small / shape.row_bytes());
+    return reads *
+           (has_only_grown ? kCopiesWhileStoring * (chunk_bytes - small) : kCopiesWhileMoving * chunk_bytes);
   }
 
   void CutSlots(uint32_t workers, Layout& layout) const {

@@ -132,6 +132,19 @@ TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndGetsALargeInbox) {
   }
 }
 
+TEST(CostModel, AChunkJustShortOfHalfAFileGrowsAndCostsNoStripe) {
+  Fleet fleet = FleetOf(400, 1, 3187);
+  fleet.set_scratch_bytes(19'297 * kMiB);
+  JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
+  const Layout usual = Predict(shape, fleet, {}).layout;
+  const uint64_t half = usual.chunk_rows() * 101 / 100;
+  shape.uncut_base_rows = 2.0 * half - 3;  // The last file is short.
+  const Layout grown = Predict(shape, fleet, {}).layout;
+  EXPECT_GE(grown.chunk_rows(), half);
+  EXPECT_LT(grown.chunk_rows(), half * 101 / 100);
+  EXPECT_EQ(grown.stripes(), usual.stripes());
+}
+
 TEST(CostModel, AnElevatorLeavesRoomForBlocksWithManyExcludedPairs) {
   const Fleet fleet = FleetOf(600, 1, 3200);
   JobShape shape = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
