@@ -30,7 +30,7 @@ TEST_F(Simulator, NoSeedBreaksAPromise) {
   for (const char* ending :
        {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED", "early blocks",
         "rerouted blocks", "inbox on scratch", "joined tiles", "no floors", "raised floors", "returned tiles",
-        "taking over", "deposited answers"}) {
+        "taking over", "deposited answers", "lots of chunks"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "base/choices.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -15,6 +16,7 @@ constexpr size_t kQuestionsAtOnce = 128;
 // More answers at once overflow the link's queue, and peers whose packets are dropped then seem unreachable.
 constexpr uint64_t kBytesAtOnce = 4 * kMiB;
 constexpr double kFirstPauseSeconds = 0.001;
+constexpr double kPausePerTask = 1e-5;  // Looking for their keepers then takes under a hundredth of the time.
 
 }  // namespace
 
@@ -56,14 +58,25 @@ void Inflow::AskAgainSoon(double seconds) {
 void Inflow::AskKeepers() {
   std::unordered_map<const Address*, std::vector<uint32_t>> tasks_of;
   for (const uint32_t task : unasked_) tasks_of[context_.routes().KeeperOf(need_.step, task)].push_back(task);
-  if (tasks_of.erase(nullptr) > 0) {
+  if (const auto unmade = tasks_of.extract(nullptr)) {
     // If several of a step's products are needed, the other lost ones will be too, so all are made again at
     // once.
     const bool needs_one = need_.tasks.size() == 1 && need_.selection.table() == Selection::ROWS &&
                            !context_.layout().exchanges_base();
     context_.troubles.Want(need_.step, needs_one ? std::optional(need_.tasks.front()) : std::nullopt);
     // A block may be leased while its queries are still being read.
-    AskAgainSoon(std::min(kTickSeconds, kFirstPauseSeconds * ++pauses_));
+    const double longest =
+        std::max(kTickSeconds, kPausePerTask * static_cast<double>(unmade.mapped().size()));
+    AskAgainSoon(std::min(longest, kFirstPauseSeconds * ++pauses_));
+    // Each worker waits for other products, so that a keeper's askers do not all come at once.
+    const size_t workers = std::max<size_t>(context_.routes().workers().size(), 1);
+    const size_t lot = std::min(lot_, 1 + unmade.mapped().size() / workers);
+    const auto is_awaited = [lot, seed = Hash(context_.runtime.address())](uint32_t task) {
+      return Hash(task, seed) % lot == 0;
+    };
+    const size_t put_off = std::erase_if(
+        tasks_of, [&](const auto& kept) { return std::ranges::none_of(kept.second, is_awaited); });
+    NoteShortcut("lots of chunks", put_off > 0);
   }
   // Keepers that owe the fewest answers go first. Each worker has its own order, so none is asked by all at
   // once.

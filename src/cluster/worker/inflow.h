@@ -25,6 +25,8 @@ class Inflow {
   const Need& need() const { return need_; }
   // Lets it ask for so many more products, whichever are to be had first. It never brings a piece at once.
   void Allow(size_t products);
+  // While many products are yet to be made, a question waits until it can name about so many.
+  void set_lot(size_t products) { lot_ = products; }
 
  private:
   void AskMore();
@@ -39,6 +41,7 @@ class Inflow {
   size_t products_per_question_;
   std::function<void()> on_short_;
   std::set<uint32_t> unasked_;
+  size_t lot_ = 1;
   size_t allowed_ = 0;
   size_t most_asking_;
   std::multiset<Address> asking_;

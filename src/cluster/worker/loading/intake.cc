@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/count_up.h"
+#include "partition/base_sample.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -13,6 +14,9 @@ namespace {
 
 // The chunks of one slot are asked of so many readers at least, so that a slow one ties up little room.
 constexpr size_t kReadersPerSlot = 8;
+// A question costs about as much as shipping a sixth of this. Chunks that wait longer leave the page cache.
+constexpr uint64_t kWorthAQuestionBytes = 384 << 10;
+constexpr uint64_t kLargestLot = 6;
 
 }  // namespace
 
@@ -56,6 +60,9 @@ class Intake::Cohort {
               partition_->deal()->SelectParts([&](uint32_t stripe) { return stripes_.contains(stripe); })};
     inflow_.emplace(context_, std::move(need), std::bind_front(&Cohort::Arrive, this),
                     DivideUp(chunks_per_slot_, is_alone() ? 1 : kReadersPerSlot), [this] { AskForRoom(); });
+    const uint64_t share_of_chunk = context_.layout().chunk_rows() * SampledRowBytes(context_.plan().base()) /
+                                    context_.plan().fleet().workers();
+    if (!is_alone()) inflow_->set_lot(std::min(kLargestLot, 1 + kWorthAQuestionBytes / (share_of_chunk + 1)));
     // A stripe that seemed too large may keep its cuts after all.
     loading_.relay.When(BroadcastForStripes(context_.plan()), scope_, [this] { inflow_->Allow(0); });
     inflow_->Allow(0);
