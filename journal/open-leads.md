@@ -25,7 +25,7 @@ Independent tests and the simulator gave these. None has had a fix tried.
 - A table's path that is a link to nothing waits out `--patience`, and blames the file system. A `.parquet` path is refused at once.
 - `generate --text-like --clusters 65536` takes 985 MB, however few the rows.
 - With a standby and a `--patience` of 0.5 s or less, a waiting join exits with 4, and wrongly says that no coordinator is leading.
-- A paused local job for a `.parquet` file exits with 3, not 5, after `clean --retention 0s` has removed it.
+- A paused local job for a `.parquet` file that has no `--job-id` exits with 3, not 5, after `clean --retention 0s` has removed it.
 - A lasting 5xx on a file that its folder rules out may hold up a job.
 - With 16 to 24 open files allowed on every worker, a job with scratch still waited after 90 s.
 - A Spark frame with an unread interval of months is refused with an empty cause.

@@ -109,6 +109,7 @@ class Records {
     Files working;
     for (const auto& [job_id, files] : ListJobs(store_, url_)) {
       const auto has_ended = [&] { return !files.working.empty() && ledger_.ReadEnding(job_id); };
+      if (is_local()) ForgetIfOld(job_id, files);
       if (!(is_local() && GivesUp(job_id, files)) && !has_ended()) continue;
       retired_.push_back(job_id);
       working.insert(working.end(), files.working.begin(), files.working.end());
@@ -217,11 +218,22 @@ class Records {
     if (HasEnded(status)) ledger_.End(status);
     if (!HasEnded(status) && ToError(status.failure()).kind() == ErrorKind::kUnavailable)
       throw ToError(status.failure());
-    if (!plan->spec().single_file()) return HasEnded(status);
+    // Without its records, a retry with the job's id would be a new job, with a later turn.
+    if (!plan->spec().single_file() || (IsNamed(*plan) && !IsOlder(files.modified_ms, kLeastRecordAgeMs)))
+      return HasEnded(status);
     // A file refers to no part, and remembers its job. So all of that can go, even without an ending.
     given_up_.insert(JobRunOf(*plan));
     forgotten_.push_back(std::move(*plan));
     return true;
+  }
+
+  // Beside a file, no later job leaves records by which these could expire.
+  void ForgetIfOld(const std::string& job_id, const JobFiles& files) {
+    if (IsWithin(url_, request_.out) || !IsOlder(files.modified_ms, kLeastRecordAgeMs)) return;
+    auto plan = ledger_.ReadEnding(job_id) ? ledger_.ReadPlan(job_id) : std::nullopt;
+    if (!plan) return;
+    plan->mutable_spec()->set_out(request_.out);
+    forgotten_.push_back(std::move(*plan));
   }
 
   // Of a plan that was to be stored here. Its id is taken, or it is long overdue.

@@ -222,6 +222,8 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   if (!keeps_records) ledger.Forget(plan.job_id());
 }
 
+bool IsNamed(const Plan& plan) { return JobRunOf(plan) != plan.job_id(); }
+
 bool IsForgotten(Store& store, const Plan& plan) {
   return plan.spec().single_file() && plan.state_url() == LocalStateUrl(plan.spec()) &&
          !store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan);
@@ -238,8 +240,13 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
       // These records go with the output wherever it is copied.
       plan->mutable_spec()->set_out(next.spec().out());
       const auto ending = ledger.ReadEnding(*plan);
-      if (ending || IsForgotten(store, *plan))
-        DeleteLeftovers(store, *plan, store_pool, ending.value_or(JobStatus()));
+      if (!ending && !IsForgotten(store, *plan)) return;
+      const JobStatus told = ending.value_or(JobStatus());
+      FreeRoom(store, *plan, store_pool, told);
+      // A clean-up may have ended it so, and then only these records tell its command and any retry.
+      const bool is_unheard = plan->spec().single_file() && IsNamed(*plan) &&
+                              (told.state() == JobStatus::CANCELLED || told.state() == JobStatus::SUPERSEDED);
+      if (!is_unheard) Dequeue(store, *plan, store_pool);
     });
   }
 }

@@ -41,6 +41,8 @@ void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool, const Job
 // Its two halves. The second takes the job off the queue.
 void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus& ending);
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
+// Whether its command gave it an id, by which a retry finds it.
+bool IsNamed(const Plan& plan);
 // Whether the job keeps no records once it has ended, and has lost its marker. A late write may bring back
 // its plan, which then stands for no job.
 bool IsForgotten(Store& store, const Plan& plan);

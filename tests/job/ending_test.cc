@@ -312,10 +312,32 @@ TEST_F(EndingTest, CleanFreesAFileJobWithoutAClusterThatDiedAfterItsVerdict) {
   store.upload_fault = ErrorKind::kUnavailable;
   ASSERT_TRUE(Propose(plan, JobStatus::COMMITTED).ending_is_unknown());
   CleanAfter(1, 0, "/files/out.parquet");
+  EXPECT_EQ(Admit(store, submission, pool)->plan.run_id(), plan.run_id());
+  EXPECT_TRUE(store.Stat(PartUrl(plan)));
+  CleanAfter(8 * kDayMs, 0, "/files/out.parquet");
   EXPECT_THAT(store.List(PartRoot(plan)), IsEmpty());
   EXPECT_FALSE(Ledger(store, plan.state_url()).ReadEnding(plan));
   submission.nonce += 100;
   EXPECT_TRUE(Admit(store, submission, pool)->is_new);
+}
+
+TEST_F(EndingTest, TheIdOfAFileJobThatCleanHasGivenUpStaysTakenForAWeek) {
+  const std::string out = "/files/out.parquet";
+  const auto submit = [&](const std::string& job_id) {
+    Submission submission = SubmissionOf(job_id, out);
+    submission.state_url = LocalStateUrl(submission.spec);
+    return Admit(store, submission, pool).value();
+  };
+  const Plan plan = submit("job").plan;
+  store.Put(PartUrl(plan), "rows");
+  CleanAfter(1, 0, out);
+  EXPECT_FALSE(store.Stat(PartUrl(plan)));
+  End(submit("later").plan, JobStatus::COMMITTED);
+  CleanAfter(6 * kDayMs, 0, out);
+  EXPECT_EQ(submit("job").ending.value().state(), JobStatus::CANCELLED);
+  CleanAfter(2 * kDayMs, 0, out);
+  EXPECT_THAT(store.List("/files"), SizeIs(1));
+  EXPECT_TRUE(submit("job").is_new);
 }
 
 TEST_F(EndingTest, AFileJobThatCleanHasGivenUpIsSupersededOnceALaterOneCommits) {
@@ -331,7 +353,7 @@ TEST_F(EndingTest, AFileJobThatCleanHasGivenUpIsSupersededOnceALaterOneCommits) 
   const Ledger records(store, paused.state_url());
   const Outcome outcome = records.ReadOutcome(paused).value();
   store.upload_fault.reset();
-  CleanAfter(1, 0, "/files/out.parquet");
+  CleanAfter(8 * kDayMs, 0, "/files/out.parquet");
   records.Decide(outcome);  // As its process does, once that goes on.
   EXPECT_TRUE(Propose(paused, JobStatus::COMMITTED, kWitness).ending_is_unknown());
   // A file that was begun anew says nothing of the one that has gone.

@@ -378,12 +378,6 @@ bool EndingAuditor::MayBeUnknown(const std::string& run_id) const {
     return !has_witness || (outcome ? outcome == JobStatus::COMMITTED : epochs_ > 1);
   }
   const OutputHistory history(*run.home, out_);
-  // Once `clean` has deleted the records of a file's job, only a footer that goes on from its pin can tell.
-  if (is_file() && run.was_given_up && !Recorded(run_id, "ending")) {
-    const bool has_pin =
-        std::ranges::count(history.commits, run.pinned_version, &OutputHistory::Commit::turn) > 0;
-    return !history.Settles(run_id) && !(has_pin && history.Supersedes(CommitOf(run_id)));
-  }
   if (!run.was_restored || history.Settles(run_id)) return false;
   // Nothing can void a file whose parts or plan are lost, and a log without the pinned version may be half
   // restored.

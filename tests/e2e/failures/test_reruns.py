@@ -3,8 +3,8 @@
 import signal
 
 import pytest
-from defects import A_LOG_ENTRY, A_PART, THE_VERDICT, Before, killed_at, paused_after
-from harness import SUPERSEDED, USAGE
+from defects import A_LOG_ENTRY, A_PART, THE_OUTCOME, THE_VERDICT, Before, killed_at, paused_after
+from harness import CANCELLED, SUPERSEDED, USAGE
 from oracle import read_rows
 
 
@@ -67,17 +67,42 @@ def test_clean_frees_a_file_job_that_was_killed_after_its_verdict(nearjoin, smal
     out = tmp_path / "results/out.parquet"
     join = ["join", *small_tables, "--out", out, "-k"]
     nearjoin.run(*join, 1)
-    killed_at(nearjoin, THE_VERDICT, *join, 2, "--job-id", "night")
+    killed_at(nearjoin, THE_VERDICT, *join, 2)
     nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
     assert list(out.parent.iterdir()) == [out]
-    nearjoin.run(*join, 2, "--job-id", "night")
+    nearjoin.run(*join, 2)
     assert len(read_rows(out)) == 100
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
+@pytest.mark.parametrize(
+    ("moment", "code"), [(A_PART, CANCELLED), (THE_OUTCOME, CANCELLED), (THE_VERDICT, SUPERSEDED)]
+)
+def test_a_file_job_that_clean_gave_up_replaces_no_later_result(
+    nearjoin, small_tables, tmp_path, moment, code, is_killed
+):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "-k"]
+    night = [*join, 2, "--job-id", "night"]
+    first = paused_after(nearjoin, moment, *night)
+    for k in (3, 1):
+        nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+        nearjoin.run(*join, k)
+    assert not list(out.parent.rglob("*.pq"))
+    first.send_signal(signal.SIGKILL if is_killed else signal.SIGCONT)
+    _, stderr = first.communicate(timeout=300)
+    if is_killed:
+        nearjoin.run(*night, code=code)
+    else:
+        assert first.returncode == code, stderr
+        assert list(out.parent.iterdir()) == [out]
+    assert len(read_rows(out)) == 50
 
 
 def test_a_hundred_later_jobs_keep_no_unfinished_one_from_ending(nearjoin, small_tables, tmp_path):
     out = tmp_path / "results/out.parquet"
     join = ["join", *small_tables, "--out", out, "--threads", 1, "-k"]
-    killed_at(nearjoin, A_PART, *join, 2, "--job-id", "killed")
+    killed_at(nearjoin, A_PART, *join, 2)
     slow = paused_after(nearjoin, A_PART, *join, 3, "--job-id", "slow")
     for _ in range(100):
         nearjoin.run(*join, 1)
@@ -85,5 +110,5 @@ def test_a_hundred_later_jobs_keep_no_unfinished_one_from_ending(nearjoin, small
     assert slow.wait(60) == SUPERSEDED
     nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
     assert (list(out.parent.iterdir()), len(read_rows(out))) == ([out], 50)
-    nearjoin.run(*join, 2, "--job-id", "killed")
+    nearjoin.run(*join, 2)
     assert len(read_rows(out)) == 100
