@@ -21,7 +21,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Clients and inputs**
 
-- If root's `clean` makes `_data/.doomed` in another user's table, that user's `clean` is then denied. `.verdicts` takes its parent's owner, and this should too.
 - A table's path that is a link to nothing waits out `--patience`, and blames the file system. A `.parquet` path is refused at once.
 - `generate --text-like --clusters 65536` takes 985 MB, however few the rows.
 - With a standby and a `--patience` of 0.5 s or less, a waiting join exits with 4, and wrongly says that no coordinator is leading.

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "delta/actions.h"
 #include "delta/layout.h"
+#include "store/access.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -52,6 +53,7 @@ std::optional<int64_t> AnnounceDoomed(Store& store, const std::string& url,
   for (const ObjectInfo& file : files) paths.insert(EncodedPath(url, file));
   const std::string list = Json(paths).dump();
   const std::string list_url = ListsUrl(url) + NameOfList(list);
+  MakeAsOpenAsParent(ListsUrl(url));
   store.Put(list_url, list);
   const auto written = store.Stat(list_url);
   return written ? std::optional(written->modified_ms) : std::nullopt;

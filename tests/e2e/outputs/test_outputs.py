@@ -16,6 +16,8 @@ from oracle import brute_force, make_table, read_rows, write_inputs
 
 QUERIES = make_table(np.random.default_rng(1).normal(size=(30, 8)))
 BASE = make_table(np.random.default_rng(2).normal(size=(300, 8)), tag=np.arange(300))
+AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+AS_NOBODY += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
 
 
 @pytest.fixture
@@ -158,7 +160,18 @@ def test_the_first_verdict_shuts_no_user_out_of_a_shared_table(nearjoin, join, t
     shutil.rmtree(tmp_path / "out/_data/.verdicts")  # As an earlier release left it.
     subprocess.run(["chmod", "-R", "a+rwX", tmp_path / "out"], check=True)
     nearjoin.run(*join, "-k", 2, umask=0o022)
-    as_nobody = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
-    as_nobody += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
-    nearjoin.run(*join, "-k", 3, "--scratch-size", 0, launcher=as_nobody)
+    nearjoin.run(*join, "-k", 3, "--scratch-size", 0, launcher=AS_NOBODY)
     assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can be another user")
+def test_the_first_clean_shuts_no_user_out_of_a_shared_table(nearjoin, join, tmp_path):
+    out = tmp_path / "out"
+    clean = ["clean", "--out", out, "--retention", "0s", "--delete"]
+    for k in (1, 2):
+        nearjoin.run(*join, "-k", k)
+    subprocess.run(["chmod", "-R", "a+rwX", out], check=True)
+    nearjoin.run(*clean, umask=0o022)
+    nearjoin.run(*join, "-k", 3, "--scratch-size", 0, launcher=AS_NOBODY)
+    nearjoin.run(*clean, launcher=AS_NOBODY)
+    assert sorted(map(str, out.glob("data/*/*"))) == nearjoin.json("files", out)["files"]
