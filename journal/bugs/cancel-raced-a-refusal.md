@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Still open.** An independent test saw it in 8 of 61 cancels after the fix, where the first saw 17 of 26. A cancel can still come while the refusal's history is stored.
-`test_a_cancel_at_the_moment_of_a_refusal_leaves_one_outcome` is expected to fail.
+**A second cause.** An independent test saw it in 8 of 61 cancels after that fix, where the first saw 17 of 26. A cancel could still come while the refusal's history was stored.
+The waiting submit now notes which of the two came first. The test is `test_a_cancel_that_comes_after_a_refusal_leaves_the_id_free`.

@@ -3,7 +3,7 @@
 import socket
 import threading
 
-from harness import CANCELLED, INPUT
+from harness import INPUT
 from minio import Minio
 from open_bugs import NIGHT, known_issue, setting_up
 from s3_front import s3_front
@@ -44,32 +44,3 @@ def test_a_command_that_was_denied_its_output_across_a_restart_can_be_run_again(
         retry = nearjoin.run(*join, code=None)
         cluster.down()
     assert retry.returncode == 0, retry.stderr
-
-
-@known_issue("a refused submit can be cancelled until its history is stored", strict=False)
-def test_a_cancel_at_the_moment_of_a_refusal_leaves_one_outcome(
-    nearjoin, start_cluster, small_tables, tmp_path, trigger
-):
-    is_refused, may_store = threading.Event(), threading.Event()
-
-    def hold(exchange):
-        if exchange.command == "PUT" and b"REFUSED" in exchange.body:
-            is_refused.set()
-            may_store.wait(60)
-        exchange.pass_on()
-
-    with setting_up(), Minio(tmp_path / "minio") as minio, s3_front(minio, hold) as env:
-        cluster = start_cluster(1, "--state", f"{minio.new_bucket()}/state", env=env)
-        client = ["--cluster", cluster.file]
-        join = nearjoin.start(
-            "join", *small_tables, "--id-column", "x", "--out", tmp_path / "out", *NIGHT, *client
-        )
-        assert is_refused.wait(60)
-        if not trigger:
-            may_store.set()
-            join.wait(60)
-        cancel = nearjoin.run("cancel", "night", *client, code=None)
-        may_store.set()
-        join.wait(60)
-        cluster.down()
-    assert (cancel.returncode == 0) == (join.returncode == CANCELLED)

@@ -106,6 +106,7 @@ Detached ClientService::OnRequest(Address client, Request request) {
     *refusal.mutable_failure() = failure;
     queue_.Remember(refusal);
   };
+  if (request.has_submit() && response.has_failure()) pending_.at(key).fate = Pending::Fate::kRefused;
   // A refusal is final, and a later leader may have accepted the job meanwhile.
   if (response.has_failure() && !co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
   if (response.has_failure() && request.has_submit()) {
@@ -191,6 +192,8 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
       return Readmit(store, submission.state_url, submission.job_id);
     });
   }
+  if (!winner && pending.fate == Pending::Fate::kCancelled)
+    winner = co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
   if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
   NoteForestalled(*winner);
   co_return std::move(*winner);
@@ -389,10 +392,12 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     auto admission = co_await scope_.Try([&store = runtime_.store(), state_url = queue_.state_url(), job_id] {
       return Readmit(store, state_url, job_id);
     });
-    for (const Pending& pending : pending_ | std::views::values) {
+    for (Pending& pending : pending_ | std::views::values) {
       if (admission || pending.submit.job_id() != job_id) continue;
-      if (!cancels) throw Error(ErrorKind::kUnavailable, std::format("job '{}' is not accepted yet", job_id));
+      if (!cancels || pending.fate == Pending::Fate::kRefused)
+        throw Error(ErrorKind::kUnavailable, std::format("job '{}' is not accepted yet", job_id));
       if (!is_confirmed) break;
+      pending.fate = Pending::Fate::kCancelled;
       Request::Cancel cancel;
       cancel.set_job_id(job_id);
       *cancel.mutable_spec() = pending.submit.spec();

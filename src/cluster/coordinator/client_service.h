@@ -47,6 +47,8 @@ class ClientService {
     int64_t asked_us = 0;
     double asked_at = 0;
     std::vector<Caller> callers;
+    // Of a cancel and a refusal, the first to come decides.
+    enum class Fate : uint8_t { kOpen, kCancelled, kRefused } fate = Fate::kOpen;
   };
 
   Future<JobStatus> Admit(const Pending& pending);

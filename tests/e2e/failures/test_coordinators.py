@@ -220,6 +220,30 @@ def test_a_job_that_is_cancelled_before_its_refusal_has_one_outcome(nearjoin, st
     assert client.returncode == INPUT
 
 
+def test_a_cancel_that_comes_after_a_refusal_leaves_the_id_free(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    is_refused, may_store = threading.Event(), threading.Event()
+
+    def hold(exchange):
+        if exchange.command == "PUT" and b"REFUSED" in exchange.body:
+            is_refused.set()
+            may_store.wait(TIMEOUT_SECONDS)
+        exchange.pass_on()
+
+    with Minio(tmp_path / "minio") as minio, s3_front(minio, hold) as env:
+        cluster = start_cluster(1, "--state", f"{minio.new_bucket()}/state", env=env)
+        client = ["--job-id", "night", "--cluster", cluster.file]
+        join = ["join", *small_tables, "--out", tmp_path / "out", *client]
+        refused = nearjoin.start(*join, "--id-column", "missing")
+        assert is_refused.wait(TIMEOUT_SECONDS)
+        assert "since it was refused" in nearjoin.run("cancel", *client, code=USAGE).stderr
+        may_store.set()
+        assert refused.wait(TIMEOUT_SECONDS) == INPUT
+        nearjoin.run(*join)
+        cluster.down()
+
+
 def test_a_job_waits_for_its_workers_beyond_its_patience(nearjoin, cluster, join):
     cluster.kill(cluster.workers[0])
     wait_until(lambda: not cluster.status()["workers"][0]["alive"])
