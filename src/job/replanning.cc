@@ -150,8 +150,9 @@ Plan Amend(Store& store, const Plan& plan, const Amendment& amendment) {
   // If that does not fit, the join runs exactly on stripes that were made for probing.
   if (amendment.runs_exactly() && !FaultOf([&] { LayOut(exact); })) {
     next = std::move(exact);
-  } else {
-    LayOut(next);
+  } else if (const auto fault = FaultOf([&] { LayOut(next); })) {
+    throw Error(fault->kind(), std::format("{}; it had to begin again: {}", fault->what(), amendment.cause()),
+                fault->hint());
   }
   return Ledger(store, plan.state_url()).StoreRevision(std::move(next));
 }
