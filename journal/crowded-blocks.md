@@ -46,3 +46,16 @@ The slowest took 12 s, three times as long as its like, and ended with blocks of
 A block's room for matches is its rows times the planned matches of a query, and a plan in passes has no spare memory. So an amendment that only quartered the rows quartered the room too.
 It now also plans for 16 times the matches. With 90 matches a query on four workers of 128 MiB, a job that stood at 63% after 200 s takes 6. With a hundred queries of 2,000 matches each, one went from 26 s to 6,
 and a larger one still fails, since the records of its tiny blocks do not fit. Each figure is one run on a busy machine. Only sets within passes would end that.
+
+## The records of tiny blocks
+
+5,000 queries, of which a few exclude very many ids of 1 to 3 kB, took 187 MiB under `--memory 128M`. The guess was that many blocks' pairs were held at once, and it was wrong.
+The peak was 97 MiB once the blocks had shrunk to 8 queries, and then grew with the finished tasks. 625 blocks in three sweeps of 38 passes leave about 70,000 receipts with the leader, which shares the process.
+It copies them for the commit. `RecordBytes` counts 256 bytes for a block's pass, and nothing for the first 1,024 blocks.
+
+| Option | Outcome, from one run each on a busy machine |
+|---|---|
+| Keep the receipts of middle passes serialized, and out of the commit | Built ("Keep the receipts of a block's middle passes packed"), and removed in the next commit. That job took 159 MiB, probably for the parts that each pass writes. One of 90,000 tasks with no carried column went from 169 to 126 |
+| Count the records truly | Not built. An amendment caps the blocks' rows, so this job would fail where it now commits |
+
+Sets within passes would end this too.

@@ -31,7 +31,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Memory**
 
-- In passes, 5,000 queries of which a few exclude very many ids of 1 to 3 kB took 190 MiB under `--memory 128M`. The blocks had shrunk to 8 queries, so a partition's pairs or many open blocks' may be the cause.
 - One job with `--distinct-on`, `--exclude` and long ids took 203 MiB of 200.
 - A hung mount leaks threads, and what they hold.
 - Carried query values of about 600 kB took 204 MiB under `--memory 200M`.

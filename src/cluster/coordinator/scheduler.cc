@@ -50,7 +50,7 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
       lineup_(Hash(plan.run_id())),
       routes_(runtime),
       scope_(runtime) {
-  for (const Receipt& receipt : board_.AllReceipts()) meter_.CountResumed(receipt);
+  for (const Receipt& receipt : board_.receipts() | std::views::values) meter_.CountResumed(receipt);
   ReviewCrew();
   // Some may have been lost while there was no leader to count them.
   while (resumed.has_report() && meter_.losses() + roster.alive() < plan.fleet().workers())
@@ -203,7 +203,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   if (finished.receipt().has_refusal()) return Fail(finished.receipt().refusal());
   if (finished.receipt().has_amendment()) return void(amendment_ = finished.receipt().amendment());
   const TaskId task = TaskId::Of(finished.receipt().task());
-  if (!board_.HasReceipt(task)) {
+  if (!board_.receipts().contains(task)) {
     spdlog::debug("{} finished task {} of step {}", worker, task.index, task.step);
     meter_.CountFinished(finished);
     suspects_.Acquit();
@@ -556,7 +556,7 @@ std::string Scheduler::Obstacle(bool counts_silence) const {
 Progress Scheduler::Finished() const {
   Progress progress;
   progress.set_run_id(plan_.run_id());
-  for (Receipt& receipt : board_.AllReceipts()) *progress.add_receipts() = std::move(receipt);
+  for (const Receipt& receipt : board_.receipts() | std::views::values) *progress.add_receipts() = receipt;
   *progress.mutable_report() = Status().report();
   return progress;
 }

@@ -16,28 +16,18 @@ namespace {
 constexpr double kLagFactor = 1.5;
 constexpr double kLagSlack = 2;
 
-bool OnlyHandsOn(const Receipt& receipt) {
-  if (receipt.carries().empty()) return false;
-  Receipt rest = receipt;
-  rest.clear_task();
-  rest.clear_counters();
-  rest.clear_carries();
-  return rest.ByteSizeLong() == 0;
-}
-
 }  // namespace
 
 TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> resumed)
-    : plan_(plan) {
-  for (const Receipt& receipt : InheritedReceipts(plan)) resumed[TaskId::Of(receipt.task())] = receipt;
-  for (const auto& [task, receipt] : resumed) Keep(task, receipt);
+    : plan_(plan), receipts_(std::move(resumed)) {
+  for (const Receipt& receipt : InheritedReceipts(plan)) receipts_[TaskId::Of(receipt.task())] = receipt;
   for (const Step& step : plan.steps()) {
     const auto number = static_cast<uint32_t>(leases_.size());
     Leases& leases =
         leases_.emplace_back(step, plan.fleet().workers(), KindOf(plan, step.kind()).early_tasks(plan));
     needed_.push_back(step.urgency() == Step::ALWAYS || (step.urgency() == Step::UNLESS_WARM && !is_warm));
     for (uint32_t index = 0; index < step.tasks(); ++index) {
-      if (needed_.back() && !HasReceipt({number, index})) {
+      if (needed_.back() && !receipts_.contains({number, index})) {
         leases.Open(index);
       } else {
         perhaps_lost_[number].insert(index);
@@ -47,24 +37,6 @@ TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> r
   finished_.resize(leases_.size());
   stalled_.resize(leases_.size());
   Refresh();
-}
-
-void TaskBoard::Keep(TaskId task, const Receipt& receipt) {
-  if (OnlyHandsOn(receipt)) {
-    packed_[task] = receipt.SerializeAsString();
-  } else {
-    receipts_[task] = receipt;
-  }
-}
-
-std::vector<Receipt> TaskBoard::AllReceipts() const {
-  std::vector<Receipt> all;
-  all.reserve(receipts_.size() + packed_.size());
-  std::ranges::copy(receipts_ | std::views::values, std::back_inserter(all));
-  for (const std::string& bytes : packed_ | std::views::values)
-    Require(all.emplace_back().ParseFromString(bytes), "a packed receipt");
-  std::ranges::sort(all, {}, [](const Receipt& receipt) { return TaskId::Of(receipt.task()); });
-  return all;
 }
 
 void TaskBoard::Refresh() {
@@ -100,7 +72,7 @@ void TaskBoard::Refresh() {
   for (uint32_t number = 0; number < leases_.size(); ++number) {
     const Step& step = StepAt(plan_, number);
     for (uint32_t index = 0; step.urgency() == Step::UNLESS_REPORTED && index < step.tasks(); ++index) {
-      if (HasReceipt({number, index})) continue;
+      if (receipts_.contains({number, index})) continue;
       leases_[number].Open(index);
       finished_[number] = false;
     }
@@ -161,8 +133,7 @@ const Address* TaskBoard::KeeperOf(TaskId task) const {
 
 std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& receipt, double now) {
   const TaskId task = TaskId::Of(receipt.task());
-  const bool is_first = !HasReceipt(task);
-  if (is_first) Keep(task, receipt);
+  const bool is_first = receipts_.try_emplace(task, receipt).second;
   // Any other worker reports an attempt from before the task was opened again.
   if (!is_first && !leases_[task.step].TasksOf(worker).contains(task.index)) return {};
   if (!is_first) stored_at_[task] = now;
@@ -248,9 +219,9 @@ void TaskBoard::MakeAgain(TaskId task) {
     tasks.insert(waiting);
     // It has come back for one lost file, and lacks another. Starting over takes fewer loads than finding
     // each.
-    for (uint32_t step = first; step < pass_step_ && HasReceipt(waiting); ++step)
+    for (uint32_t step = first; step < pass_step_ && receipts_.contains(waiting); ++step)
       tasks.insert({step, task.index});
-    for (uint32_t step = pass_step_; HasReceipt({step, task.index}); ++step)
+    for (uint32_t step = pass_step_; receipts_.contains({step, task.index}); ++step)
       tasks.insert({step, task.index});
   }
   if (leases.done()) Refresh();
@@ -272,7 +243,6 @@ uint32_t TaskBoard::Revoke(TaskId task) {
   const uint32_t first = receipts_.at(task).is_inherited() ? *FindStep(plan_, Step::SCORE) : task.step;
   for (uint32_t step = first; step <= task.step; ++step) {
     receipts_.erase({step, task.index});
-    packed_.erase({step, task.index});
     finished_[step] = false;
     Reopen({step, task.index});
   }

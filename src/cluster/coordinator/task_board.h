@@ -10,7 +10,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <string>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -25,10 +24,7 @@ class TaskBoard {
   // The plan outlives it. `is_warm`: workers still hold every stripe.
   TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> resumed);
 
-  // All but those that only hand a block on to its next pass, and so add nothing to the outcome.
   const std::map<TaskId, Receipt>& receipts() const { return receipts_; }
-  std::vector<Receipt> AllReceipts() const;  // In order.
-  bool HasReceipt(TaskId task) const { return receipts_.contains(task) || packed_.contains(task); }
   bool IsFinished(uint32_t step) const { return finished_[step]; }
   // It has finished, and none of its tasks is being done again.
   bool IsSettled(uint32_t step) const { return finished_[step] && leases_[step].done(); }
@@ -72,14 +68,12 @@ class TaskBoard {
   uint32_t Revoke(TaskId task);
 
  private:
-  void Keep(TaskId task, const Receipt& receipt);
   void Refresh();
   bool IsPutOff(TaskId task) const;
   void MakeAgain(TaskId task);
 
   const Plan& plan_;
   std::map<TaskId, Receipt> receipts_;
-  std::map<TaskId, std::string> packed_;  // The other receipts, serialized. There is one for each block and pass.
   std::vector<Leases> leases_;
   std::vector<bool> needed_;
   std::vector<bool> finished_;

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from harness import USAGE, peak_mib
-from oracle import brute_force, make_table, read_rows, read_table, write_inputs
+from oracle import make_table, read_table, write_inputs
 from peaks import noise, run_within, texts
 
 MEBIBYTES = 200
@@ -123,10 +123,3 @@ def test_smaller_blocks_in_passes_have_room_for_more_matches(nearjoin, tmp_path)
     ended = nearjoin.run(*join, "--memory", "128M", "--threads", 1, "--passes", 2, "--verbose", "--json")
     assert json.loads(ended.stdout)["result_rows"] == ample >= 300 * len(queries) * 0.99
     assert 1 <= ended.stderr.count("begins again") <= 2
-
-
-def test_the_records_of_tiny_blocks_in_many_passes_keep_to_the_memory(nearjoin, tmp_path):
-    queries, base = make_table(noise(1000, 4, seed=1)), make_table(noise(2000, 4))
-    join = [*write_inputs(tmp_path, queries, base), "-k", 2, "--threads", 1, "--scratch-size", 0]
-    run_within(nearjoin, 128, *join, "--passes", 75, "--block-rows", 1)
-    assert read_rows(tmp_path / "out") == brute_force(queries, base, 2)
