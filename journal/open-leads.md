@@ -10,7 +10,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 - A job whose files workers opened cannot commit if `--state` is restored to before its real plan, between its verdict and its commit. For a table it fails with "finds no plan". For a `.parquet` file it stays unknown. Running its opening again would mend both.
-- A job that a witness failed is reported as cancelled if `--state` is then restored. The verdict that the clean-up wrote does not know the reason.
 - With `clean --retention 0s`, a job without a cluster that is just being accepted may fail for its marker, where a later one is cancelled.
 
 **Checks**

@@ -92,6 +92,7 @@ bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms) {
 // What the records say of a run that has files in the output.
 struct Account {
   ending::Told told = ending::Told::kNothing;
+  Failure failure;
   bool is_dead_draft = false;
   int64_t pinned_version = -1;
 };
@@ -127,7 +128,10 @@ class Records {
     if (given_up_.contains(run_id)) return {.told = ending::Told::kUncommitted};
     if (!has_plan) return {.told = is_local() ? ToldWithoutPlan(run_id, files) : ending::Told::kNothing};
     if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return {};
-    return {.told = ToldOf(ledger_.ReadEnding(*plan)), .pinned_version = plan->pinned_version()};
+    const auto ending = ledger_.ReadEnding(*plan);
+    return {.told = ToldOf(ending),
+            .failure = ending.value_or(JobStatus()).failure(),
+            .pinned_version = plan->pinned_version()};
   }
 
   std::optional<int64_t> OldestInUse() const {
@@ -363,7 +367,7 @@ delta::Cleaning CleanTable(Store& store, const CleanRequest& request, const Acco
     if (account.is_dead_draft) return {.parts_go = true, .marker_goes = true};
     Plan run = BareRun(run_id, request.out);
     run.set_pinned_version(account.pinned_version);
-    return FateInTable(store, run, account.told, log, writing);
+    return FateInTable(store, run, account.told, account.failure, log, writing);
   };
   std::optional<Files> spent;
   options.versions_in_use = [&] {

@@ -178,7 +178,7 @@ class Try {
       case Move::kEndVoided:
         return Voided();
       case Move::kEndByVerdict:
-        // The outcome knows the cause, which a clean-up's verdict and a withdrawn offer do not.
+        // The outcome knows the cause, which a withdrawn offer does not.
         return (WordOf(outcome_) == Word::kAbort ? outcome_ : verdict_.value()).status();
       case Move::kEndByOutcome:
         return outcome_.status();

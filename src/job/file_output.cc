@@ -162,7 +162,7 @@ class FileOutput : public Output {
 
   void DeleteParts() const override { store_.DeleteFolder(PartRoot(plan_) + "/" + PartFolder(plan_)); }
 
-  void DeleteLeftovers(ending::Told told) const override {
+  void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
     if (!ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told}).parts_go) return;
     store_.Delete(JobMarkerUrl(plan_));
     store_.Delete(VerdictUrl(plan_));

@@ -76,7 +76,7 @@ class IcebergOutput : public Output {
   }
 
   // No part goes, since only the catalog tells which are unused. The client finds them by the proposal.
-  void DeleteLeftovers(ending::Told told) const override {
+  void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
     const auto withdraw = [&] {
       WriteVerdict({});
       return WordOf(ReadVerdict());
@@ -129,7 +129,7 @@ delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const Endi
     job.mutable_spec()->clear_partition();
     if (names.size() > 2) *job.mutable_spec()->mutable_partition() = ParsePartition(names[1]);
     cleaning.deleted.push_back(probe);
-    if (!dry_run) IcebergOutput(store, job, store_pool).DeleteLeftovers(told);
+    if (!dry_run) IcebergOutput(store, job, store_pool).DeleteLeftovers(told, {});
   }
   return cleaning;
 }

@@ -138,9 +138,9 @@ class TableOutput : public Output {
     delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
 
-  void DeleteLeftovers(ending::Told told) const override {
+  void DeleteLeftovers(ending::Told told, const Failure& failure) const override {
     const auto judge = [&](const std::string& /*run_id*/, auto /*files*/, const delta::State& log) {
-      return FateInTable(store_, plan_, told, log);
+      return FateInTable(store_, plan_, told, failure, log);
     };
     delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
@@ -228,8 +228,8 @@ class TableOutput : public Output {
 
 }  // namespace
 
-delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const delta::State& log,
-                        Writing writing) {
+delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const Failure& failure,
+                        const delta::State& log, Writing writing) {
   delta::Publication job = IdentityOf(run);
   const auto read_verdict = [&] {
     const auto verdict = ReadVerdict(store, run);
@@ -249,7 +249,8 @@ delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const 
   seen.history = PastOf(delta::StandingOf(log, job));
   const ending::Proofs proofs = Prove(seen, [&] {
     if (writing == Writing::kPretended) return ending::Word::kAbort;
-    WriteVerdict(store, run, Cancelled(StatusOf(run)));
+    WriteVerdict(store, run,
+                 failure.message().empty() ? Cancelled(StatusOf(run)) : Failed(StatusOf(run), failure));
     return read_verdict();
   });
   return {proofs.parts_go, proofs.unneeded_parts_go, proofs.marker_goes};

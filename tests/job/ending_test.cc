@@ -8,6 +8,7 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/verdicts.h"
+#include "plan/status.h"
 #include "support/tables.h"
 
 namespace nearjoin {
@@ -401,6 +402,21 @@ TEST_F(EndingTest, ADamagedOutcomeFailsItsJobUnlessThatHasAVerdict) {
     store.Put(JobFile("/state", plan.job_id(), "outcome.json"), "{");
   EXPECT_THAT(End(undecided, JobStatus::COMMITTED).failure().message(), HasSubstr("outcome.json is damaged"));
   EXPECT_EQ(End(decided, JobStatus::CANCELLED).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(EndingTest, AVerdictThatComesAfterAFailureHasItsCause) {
+  for (const bool is_by_clean : {false, true}) {
+    const Plan plan = Submit(std::format("job{}", is_by_clean));
+    const auto put_back = TakeAway("/out");
+    const Outcome proposal = Failed(StatusOf(plan), ToFailure(Error(ErrorKind::kInput, "a bad row")));
+    const JobStatus ending = ledger.End(Commit(store, plan, proposal, kWitness, pool));
+    put_back();
+    is_by_clean ? void(CleanAfter(1, 0)) : DeleteLeftovers(store, plan, pool, ending);
+    LoseDecision(plan.job_id());
+    const JobStatus found = FindOutcome(store, plan, pool).value().status();
+    EXPECT_EQ(found.state(), JobStatus::FAILED);
+    EXPECT_EQ(found.failure().message(), "a bad row");
+  }
 }
 
 TEST_F(EndingTest, ADamagedEndingIsProvedAgain) {

@@ -193,7 +193,8 @@ Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
     });
   }
   if (!winner && pending.fate == Pending::Fate::kCancelled)
-    winner = co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
+    winner =
+        co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
   if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
   NoteForestalled(*winner);
   co_return std::move(*winner);
