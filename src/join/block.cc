@@ -24,6 +24,9 @@ namespace {
 constexpr uint32_t kBlocksPlannedFor = 4;
 constexpr size_t kMemoryPerProbe = 1024;
 constexpr size_t kProbesPlannedFor = 64;
+// A probe that waits is priced at 13 bytes, and takes about 10. A further span costs all elevators' sweeps
+// again.
+constexpr double kWaitingProbesPerPlanned = 1.25;
 constexpr double kNoFloor = -std::numeric_limits<double>::infinity();
 
 // Saved answers have a row for each query, keyed by its number in the whole block. Only the step that
@@ -284,13 +287,13 @@ Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<
 
 size_t MostProbes(const Plan& plan) {
   const Layout& layout = plan.layout();
-  const size_t sharers = layout.has_elevator() ? DivideUp(layout.blocks_per_worker(), kBlocksPlannedFor) : 1;
-  const double expected = layout.has_elevator() ? ExpectedProbes(plan.spec(), plan.approx().lists(),
-                                                                 plan.approx().likely_probes())
-                                                : 0;
-  const size_t planned =
-      std::max<size_t>(layout.span_rows() * kProbesPlannedFor, layout.block_rows() * expected);
-  return SizeOf("probes", kProbesPlannedFor, planned + plan.worker_bytes() / kMemoryPerProbe / sharers);
+  size_t planned = layout.span_rows() * kProbesPlannedFor;
+  const size_t further = plan.worker_bytes() / kMemoryPerProbe;
+  if (!layout.has_elevator()) return SizeOf("probes", kProbesPlannedFor, planned + further);
+  const double expected = ExpectedProbes(plan.spec(), plan.approx().lists(), plan.approx().likely_probes());
+  planned = std::max<size_t>(planned, layout.block_rows() * expected);
+  planned += further / DivideUp(layout.blocks_per_worker(), kBlocksPlannedFor);
+  return SizeOf<size_t>("probes", kProbesPlannedFor, kWaitingProbesPerPlanned * planned);
 }
 
 }  // namespace nearjoin

@@ -77,6 +77,8 @@ class Subsets {
     for (uint32_t index = 0; index < subsets_.size(); ++index) {
       QuerySubset& subset = subsets_[index];
       if (subset.queries.size() == (subset.all_but ? all : 0)) continue;
+      for (auto* grown : {&subset.queries, &subset.probes.offsets, &subset.probes.values})
+        grown->shrink_to_fit();
       round.visits.push_back({.stripe = first_stripe_ + index,
                               .subset = std::make_shared<const QuerySubset>(std::move(subset)),
                               .place = place});
