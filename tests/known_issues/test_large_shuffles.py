@@ -1,6 +1,7 @@
 """The bound on the shuffle, where a query gets its floor late or never."""
 
 import numpy as np
+import pytest
 from open_bugs import known_issue, setting_up
 from oracle import make_table, write_inputs
 
@@ -28,3 +29,15 @@ def test_a_base_in_time_order_keeps_the_shuffle_small(nearjoin, tmp_path, trigge
         join += ["--stripes", 180 if trigger else 8, "--stripe-by", "chunks"]
         reports = [nearjoin.json(*join) for _ in range(5)]
     assert max(report["shuffled_candidates"] for report in reports) <= 12 * K * len(queries)
+
+
+@known_issue("a floor has no id to break the tie, so every stripe returns its best rows")
+@pytest.mark.parametrize(("k", "id_bytes"), [(1, 20), (K, 300)])
+def test_rows_that_all_tie_keep_the_shuffle_small(nearjoin, start_cluster, tmp_path, trigger, k, id_bytes):
+    with setting_up():
+        k, id_bytes = (k, id_bytes) if trigger else (K, 20)
+        ids = [f"{number:0{id_bytes}}" for number in np.random.default_rng(0).permutation(20_000)]
+        tables = make_table(np.ones((QUERIES, 8))), make_table(np.ones((len(ids), 8)), ids)
+        join = [*write_inputs(tmp_path, *tables, row_group_size=100), "-k", k, "--stripe-by", "chunks"]
+        report = nearjoin.json(*join, "--stripes", 60, "--cluster", start_cluster(3, "--threads", 1).file)
+    assert report["shuffled_candidates"] <= 12 * k * QUERIES
