@@ -1,0 +1,60 @@
+# Blocks with thousands of tiles
+
+Times are from seven virtual cores of a Xeon, under a load of 40 to 70 on 32. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims, at k = 20. No change here alters a row.
+
+## The problem
+
+[Earlier counts](text-at-full-size.md#what-a-query-of-the-full-job-visits) told what one query of the full job visits, but not what a block does. I trained the job's 127,808 lists, and routed 80 blocks of near queries.
+Each had an eighth of its true 7,670, so the tiles of a whole block are **projected** from their growth. The rest are **counts**.
+
+| Stripes, workers | Probes: mean (tenth, 90%) | Million pairs | Stripes, holders of a query | Tiles of 119, 239, 479, 958 queries | Of 7,670 |
+|---|---|---|---|---|---|
+| 3,916, 356 | 193 (64, 342) | 2.5 | 76, 35 | 1,505, 1,866, 2,191, 2,448 | 2,900 |
+| | 279 (91, 495) | 3.5 | 100, 43 | 1,742, 2,090, 2,379, 2,589 | 3,000 |
+| 5,400, 600 | 193 | 2.5 | 84, 41 | 1,837, 2,335, 2,807, 3,204 | 4,000 |
+| | 279 | 3.5 | 112, 52 | 2,162, 2,661, 3,097, 3,433 | 4,100 |
+
+**A block meets three quarters of all stripes,** where the planner expects a sixth. A worker has 70,000 to 100,000 tiles open. The smallest two thirds of them have an eighth of the bytes.
+On 356 workers the inbox has room for a tenth of the bytes, and on 600 for a third.
+
+## What changed
+
+All but the first were found by reading the code with those counts. They need hundreds of workers to show.
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| The plan priced 370 probes for a waiting query, but a block had room for 140. It went in two or three spans, and each span needs three sweeps of every elevator | A block has room for the expected probes. Its lists are shrunk to fit, which pays for a quarter more | 500k x 6M on four workers: 280 stops in place of 468, and the table below |
+| A new copy of any stripe made every block offer all its unparked tiles again. The last full run made 577 copies | Only that stripe's tiles are offered again | About 7,000 messages less for each copy and worker, **projected** |
+| Each block looked at all its tiles ten times a second, and pinged every quiet holder | It looks at 2,560 tiles a second, and tests a holder when it repeats an offer | About 1.5% of the samples at 40,000 open tiles |
+| A full inbox declined a batch only after its first MiB had come, and took tiles of any size | A block parks its smallest tiles, up to its share of the inboxes | None among seven workers, where batches are few and large |
+| A joined search ended at the first tile that was not parked | It skips those | Not timed alone |
+
+| 500k x 6M, four workers of one thread and 1,400 MiB, in turn | Core-seconds, **measured** | Seconds | Held-out recall, worst tenth |
+|---|---|---|---|
+| 0.3.0, in two passes | 221, 213, 194 | 45, 43, 39 | 0.961, 0.84 |
+| Before | 172, 155, 155 | 34, 31, 31 | 0.963, 0.85 |
+| Now, with the same rows | 139, 133, 137 | 26, 25, 26 | 0.963, 0.85 |
+
+That is 1.13x over the day before, and 1.55x over 0.3.0. The target of 1.5x is for 1M x 12M, which was not run again. The recalls rest on only 250 queries.
+**The gain is a step, and depends on the size.** At 1,000 MiB some blocks still take a second span, since a job of under five trillion pairs gets no glance, and its plan expects 64 probes.
+
+## What failed
+
+With 352,000 tiles of 60 queries on seven workers, a fifth of all samples were in glibc's allocator, mostly in sorting free blocks. One run each:
+
+| Try | Core-seconds, of 275 to 360 | The allocator's share, of 21% | Peak, of 530 MiB |
+|---|---|---|---|
+| No fast bins | 389, under a heavier profiler | 20% | 520 |
+| Aligned blocks cut from plain ones | 255 | 19% | 500 |
+| mimalloc for everything | 209 | 10% | **1,707**, where 1,000 are allowed |
+
+I also feared that a late batch would make a holder code a stripe that it had just left. That never happened, even with four workers on each core.
+
+Offering fewer tiles again in exact joins too made two of the simulator's tests fail: a slow worker cost 0.4% over its bound, and a graceful stop lost a tile. Those joins have few tiles open, so they offer as before.
+
+## What is left, in order
+
+1. **Bytes.** A tile that is not parked takes its queries along, so on 356 workers a query travels 90 times, and not 40. That is 26 GB from each worker. Nearly half of the scratch is kept for repairs, and an inbox that gave way to them could use it.
+2. The planner prices every tile as parked, and a block at about 660 tiles. So it sees little difference between 2,848 and 4,628 stripes, though the former have a sixth fewer visits.
+3. An allocator that keeps within `--memory`, or fewer allocations for each tile.
+4. A span that follows another could begin while that one probes further, and share its sweep.
