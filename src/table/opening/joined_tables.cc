@@ -283,14 +283,6 @@ void NamingSide(const TableSpec& spec, const std::string& side, const std::funct
   }
 }
 
-Snapshot OpenWithKeys(Store& store, TableSpec spec, const std::string& side,
-                      const std::vector<std::string>& keys, Pool& pool) {
-  spec.mutable_columns()->Add(keys.begin(), keys.end());
-  Snapshot snapshot;
-  NamingSide(spec, side, [&] { snapshot = OpenSnapshot(store, spec, pool); });
-  return snapshot;
-}
-
 bool IsUntyped(const Snapshot& table, const arrow::Field& column) {
   return table.rows() == 0 || std::ranges::count(table.untyped_columns(), column.name()) > 0;
 }

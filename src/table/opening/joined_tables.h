@@ -18,10 +18,6 @@ namespace nearjoin {
 // or base.
 void NamingSide(const TableSpec& spec, const std::string& side, const std::function<void()>& open);
 
-// OpenSnapshot in that way, with `keys` as the last attributes.
-Snapshot OpenWithKeys(Store& store, TableSpec spec, const std::string& side,
-                      const std::vector<std::string>& keys, Pool& pool);
-
 // Whether the attribute has no value, and so no type of its own.
 bool IsUntyped(const Snapshot& table, const arrow::Field& column);
 
