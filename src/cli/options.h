@@ -57,8 +57,8 @@ inline CLI::Validator AtLeastOne() { return WholeNumber(1); }
 void ParseArguments(CLI::App& app, std::span<char* const> arguments);
 
 struct MachineSettings {
-  uint32_t threads = 0;       // 0: not given.
-  uint64_t memory_bytes = 0;  // Likewise.
+  uint32_t threads = 0;       // It is 0 if not given.
+  uint64_t memory_bytes = 0;  // It is 0 if not given.
   ScratchOptions scratch;
 };
 void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose);

@@ -2,6 +2,9 @@
 //
 // New changes are pushed down the relay tree. A worker that finds a gap asks the sender to fill it. One that
 // has missed the last push shows that in its heartbeats, and then gets the rest from the leader.
+//
+// Only the leader makes changes, and each node applies them once and in order. So a worker's routes may be
+// old, but are always some that the leader has had. Old ones cost only time.
 #pragma once
 
 #include <vector>

@@ -68,7 +68,7 @@ class Scope {
     Retry([=, this](const OnError& on_error) { Try(lane, cost, work, done, on_error); }, failed);
   }
 
-  // The same for any attempt that reports its error to the function that it is given, while the scope lasts.
+  // Repeats in that way any attempt that reports its error to the function that it is given.
   void Retry(const std::function<void(const OnError&)>& attempt, const OnError& failed,
              double pause = kPollSoonSeconds) {
     attempt([=, this](const Error& error) {

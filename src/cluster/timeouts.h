@@ -9,7 +9,7 @@ namespace nearjoin {
 
 inline constexpr double kBeatSeconds = 0.25;
 inline constexpr double kTickSeconds = kBeatSeconds / 2.5;    // Between two looks at all that may be due.
-inline constexpr double kPollSoonSeconds = kBeatSeconds / 5;  // The same where a client is waiting.
+inline constexpr double kPollSoonSeconds = kBeatSeconds / 5;  // Looks are this close while a client waits.
 inline constexpr double kLongestRetrySeconds = 8 * kBeatSeconds;
 inline constexpr double kReportedSeconds = 12 * kBeatSeconds;  // For how long a passing fault is shown.
 

@@ -1,5 +1,9 @@
 // Every deletion of a table's files. Whatever a caller believes of a job, a file stays if a retained version
 // names it, or if no job would have written it.
+//
+// - Files are listed before the log is read, so one that is committed meanwhile shows as needed.
+// - Clean looks twice, and deletes only what both looks found. doomed.h says what it announces in between.
+// - A job's marker goes last, so a clean-up that is cut short leaves files whose owner can be told.
 #pragma once
 
 #include <cstdint>

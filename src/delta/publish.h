@@ -1,4 +1,9 @@
 // Writes versions of a table that nearjoin owns. docs/formats.md gives the layout.
+//
+// A job is published by one log entry, which is written by put-if-absent as the version after the one that
+// was read. So readers see all of a job or none of it, and a writer that loses a race must read the log
+// again. Each entry names its job and its turn. From those, any node can tell that a job is published, voided
+// or superseded.
 #pragma once
 
 #include <arrow/type_fwd.h>
@@ -25,7 +30,7 @@ struct PinnedOutput {
   std::string partition_key;                    // Empty unless jobs replace one partition each.
   std::string schema;                           // As its log has it. Empty until a job has committed.
   std::map<std::string, int64_t> submitted_us;  // Of the last job to write each partition value, or "".
-  std::map<std::string, int64_t> versions;      // Likewise.
+  std::map<std::string, int64_t> versions;      // The versions that those jobs wrote.
   bool is_index = false;
 };
 
@@ -51,7 +56,7 @@ struct Publication {
   std::shared_ptr<arrow::Schema> schema;          // A StorableSchema, or one from FitColumns.
   std::map<std::string, std::string> properties;  // They replace the table's nearjoin.* ones.
   Units units;                                    // Of the columns before they were made storable.
-  arrow::FieldVector source_columns;  // Likewise, in the schema's order. Only a partition needs them.
+  arrow::FieldVector source_columns;  // Those columns, in the schema's order. Only a partition needs them.
   std::vector<NewFile> files;
   // If set, it is thrown instead of replacing any rows.
   std::optional<Error> refusal_to_replace;

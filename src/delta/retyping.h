@@ -41,7 +41,7 @@ class Retyping {
   // A job leaves out a column that has only a stand-in type, and another tool writes it in that type. Where
   // `schema` gives that column its own, either file is copied with nulls of it. Returns the copies, by the
   // files that they replace. Throws kUsage if a file has a value there, in a row that is not deleted.
-  // Likewise, lists without items are copied once their items get a type.
+  // Lists without items are also copied once their items get a type.
   std::map<State::Files::key_type, NewFile> WithoutStandIns(const State& state, const std::string& schema);
 
   // Another tool's vacuum may have deleted a copy. False if that was optional, and is left out from now on.
@@ -89,7 +89,7 @@ class Retyping {
   std::map<std::string, Copy> copies_;                                          // By path.
   Names left_out_;                                                              // Paths.
   std::map<std::pair<State::Files::key_type, std::string>, Content> contents_;  // By file and column.
-  std::map<std::pair<State::Files::key_type, std::string>, Content> items_;     // Likewise, within lists.
+  std::map<std::pair<State::Files::key_type, std::string>, Content> items_;     // It has the items of lists.
 };
 
 }  // namespace nearjoin::delta

@@ -25,7 +25,7 @@ class IndexFiles {
   // Calls `read` with the store to read from, and once more if what that gave was damaged. Returns the share
   // of the bytes that came from the cache.
   double Read(Store& store, const std::function<void(Store&)>& read) const;
-  // Likewise, and they add what `read` returns to the counters.
+  // These read in that way, and add what `read` returns to the counters.
   void ReadBytes(Store& store, Counters& counters, const std::function<uint64_t(Store&)>& read) const;
   Batch ReadRows(Store& store, Counters& counters, const std::function<Batch(Store&)>& read) const;
   bool HasMiddleOf(const Snapshot& table, const RowRange& range) const;

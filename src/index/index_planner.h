@@ -1,4 +1,13 @@
 // Decides what an index build can keep of an earlier index, and cuts the rest of its work into tasks.
+//
+// An index is a Delta table, and a build is a job that commits as any other. It trains new lists, or keeps
+// the lists and writes all runs afresh, or also keeps the runs and reads only the base's new files.
+//
+// - A build changes no file, and one version brings its data, lists and manifest. So joins see it whole.
+// - It keeps runs only of an index that IsIntact, and their rows only for base files that are the same, or
+//   where their digests match rows of new files (index/row_matching.h).
+// - All attempts go on with the first lists and manifest to be stored, so all runs fit those.
+// - It commits only if the rows of all runs, kept or new, add up to the base's (index/row_sums.h).
 #pragma once
 
 #include <vector>

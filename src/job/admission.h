@@ -1,4 +1,13 @@
 // Accepts a job: it takes its turn in its output, and its request is stored. Only then does anything show it.
+//
+// A try first pins the inputs and the output, and writes its marker into the output. It is then a draft.
+// Storing its plan under the job's id accepts it. A draft that is refused or beaten is deleted.
+//
+// - The plan is stored by put-if-absent, so one id is one job however many tries race. The others get that
+//   job, or a refusal if their options differ.
+// - The marker comes before the plan, so later jobs see the turn of each accepted one, and `clean` spares it.
+// - A write that failed may still land. So a refusal or a cancel that could race with a draft first takes the
+//   id, with a job that has ended. See Forestall.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,9 @@
 // What `nearjoin clean` does. Files go on the proofs of job/ending_rules.h, and only through delta/clean.h if
 // they are a table's.
+//
+// It takes no lock, and may race with any job. A job of which nothing can be proved counts as running, and
+// keeps its files. Before a table loses the parts of a job that has no verdict, "abort" is written as that,
+// so the job can never commit them. Only an output that takes no writes is excepted.
 #pragma once
 
 #include <cstdint>

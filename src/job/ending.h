@@ -1,4 +1,9 @@
 // One try at ending a job. It reads what job/ending_rules.h asks for, and makes the moves that those name.
+//
+// A proposal to commit is first rehearsed: all but the last write is done, while a fault can still fail the
+// job cleanly. The outcome is then stored, and the try goes on with whichever won, which may be a cancel's.
+// It reaches the output through one open folder, and checks before each move that the path still leads there.
+// So a mount that comes and goes cannot split a commit.
 #pragma once
 
 #include <optional>

@@ -32,7 +32,7 @@ enum class Past : uint8_t {
   kThisRun,
   kVoided,
   kLaterTurn,       // It lacks the run, and a later turn has written the same rows.
-  kOnlyLaterTurns,  // The same, but it is a full footer, which may have forgotten the run.
+  kOnlyLaterTurns,  // It is a full footer with only later turns, which may have forgotten the run.
   // The output cannot be read or refuses a write, or its log lacks the version that the run pinned.
   kNoAnswer,
 };

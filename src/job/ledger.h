@@ -1,4 +1,9 @@
 // The records of jobs in the shared store. docs/formats.md gives the layout.
+//
+// What decides is written once, by put-if-absent, and every writer goes on with the winner: the request, each
+// revision, the outcome and the ending. Progress and the history only save time or inform, and may be lost. A
+// write may land long after its job has ended and its id is used again, so a record counts only for the job
+// run that it names.
 #pragma once
 
 #include <optional>
@@ -45,7 +50,7 @@ class Ledger {
   // it up or been deposed. So the current plan is that of the latest progress, and only without any the last
   // stored.
   std::optional<Plan> ReadRevised(const Plan& plan) const;
-  // The same for an opening that is known to have run. Throws kInput if there is no real plan.
+  // The current plan of an opening that is known to have run. Throws kInput if there is no real plan.
   Plan ReadOpened(const Plan& opening) const;
   // For a worker. Throws kInput if there is no such run.
   Plan ReadRun(const std::string& job_id, const std::string& run_id) const;
@@ -100,7 +105,7 @@ class Ledger {
   void DeleteLateFiles(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
-  // The same for a job that ended long ago, given the files by which that was judged. Any that have been
+  // Forgets a job that ended long ago, given the files by which that was judged. Any that have been
   // written since are another job's, and stay.
   void Expire(const std::string& job_id, std::span<const ObjectInfo> files) const;
 

@@ -1,5 +1,12 @@
-// Plans an accepted job for its workers, and again when its plan no longer suits them or the output. The job
-// keeps its inputs, its turn and its output.
+// Plans an accepted job for its workers, and again when its plan no longer suits them or the output.
+//
+// A job's first plan is its request. If that is an opening, its real plan follows. Each later one is a
+// revision, with a number and a plan id of its own.
+//
+// - The job keeps its inputs, its turn and its output. A revision for other workers changes no row.
+// - A revision is stored before it runs, and never changes. Workers and receipts go by its plan id, so two
+//   plans never mix. Old work counts only as the revision's heritage (planner/inheritance.h).
+// - A new leader takes the plan of the latest progress, so a revision that lands late counts for nothing.
 #pragma once
 
 #include <optional>

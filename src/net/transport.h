@@ -1,5 +1,11 @@
-// One-way frames between processes. It connects when first asked to send, and uses a connection both
-// ways. Nothing is acknowledged or sent again here: that is left to the protocol above.
+// One-way frames between processes. It connects when first asked to send, and uses a connection both ways. A
+// connection is connecting, open once both sides have proved a key, and then closed for good.
+//
+// - A frame arrives whole and authenticated, or not at all. Nothing is acknowledged or sent again here: that
+//   is left to the protocol above.
+// - Frames keep their order only within one lane of one connection.
+// - Send never waits for the network. Frames that wait are bounded, and those for a stalled peer go first.
+// - Silence counts only the time in which this process listened, so its own pause makes no peer seem lost.
 //
 // Any thread may call it. Callbacks come from the loop, one at a time for each connection. Several threads
 // may run the loop, but none once the transport is destroyed.
@@ -97,7 +103,7 @@ class Transport : private Connection::Observer {
   uint64_t clients_seen_ = 0;
   Clock::time_point next_warning_;
   Clock::time_point ticked_at_ = Clock::now();
-  Clock::duration listened_{0};  // Until then.
+  Clock::duration listened_{0};  // It counts up to that tick.
   std::unordered_map<Address, Clock::duration> last_heard_;
   // The connections on which bytes came in this tick, and in the one before.
   std::unordered_set<std::shared_ptr<Connection>> heard_now_;

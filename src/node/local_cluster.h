@@ -18,7 +18,7 @@ struct LocalClusterOptions {
   uint32_t workers = 1;
   uint32_t standbys = 0;
   uint32_t threads = 0;       // Of each worker. 0 shares the machine out.
-  uint64_t memory_bytes = 0;  // Likewise.
+  uint64_t memory_bytes = 0;  // Of each worker. 0 shares the machine out.
   ScratchOptions scratch;
   CacheOptions cache;
   std::string state_url;  // Empty: in the folder.

@@ -1,4 +1,8 @@
 // Works out which of a plan's finished work still counts under its next revision.
+//
+// A block's parts count if the revision has the same blocks. Its saved answers of some passes count only if
+// it has the same stripes too. Both are checked by their content all the same: parts by their checksums and
+// the job's sums, and saved answers by their seals. What fails a checksum or a seal is made again.
 #pragma once
 
 #include <optional>

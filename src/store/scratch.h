@@ -1,7 +1,10 @@
 // A worker's room on its own disk, for what its memory cannot hold.
 //
-// All of it can be made again, so nothing is synced. The checksums stay in memory, and every read checks
-// them. Any error is this machine's, and has the kind kInput.
+// A file is appended to, finished, and then only read. All of it can be made again, so nothing is synced.
+//
+// - Files have no names, and end with their process. So no old disk is trusted, or needs cleaning.
+// - The checksums stay in memory, and every read checks them. So a bad disk gives no wrong row.
+// - No write passes `most_bytes`. Any error is this machine's, and has the kind kInput.
 #pragma once
 
 #include <atomic>

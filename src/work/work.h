@@ -85,7 +85,7 @@ class Work {
   ChunkAnswers& chunk_answers(Step::Kind kind) const {
     return kind == Step::ANSWER_QUARTER ? quarter_answers_ : held_out_answers_;
   }
-  // Likewise, for a streamed base.
+  // The best rows that this worker has met so far in a streamed base.
   RunningAnswers& running_answers() const { return running_answers_; }
   // Of the index that the job builds.
   const IndexFiles& built_files() const { return *built_files_; }

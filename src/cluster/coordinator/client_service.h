@@ -1,4 +1,10 @@
-// Answers the requests that only a leader can: to submit, watch and cancel jobs.
+// Answers the requests that only a leader can: to submit, watch and cancel jobs. A client repeats a request
+// until it has an answer, perhaps to another leader.
+//
+// A submit is pending until it is accepted, refused, or told to try again. job/admission.h has its records.
+//
+// - A client hears of an acceptance only once the job is in the store.
+// - A refusal is final, so it is told only after the store has shown that there is no later leader.
 #pragma once
 
 #include <functional>

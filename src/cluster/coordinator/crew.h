@@ -1,7 +1,13 @@
-// Decides which workers take part in one job.
+// Decides which workers take part in one job. A living worker that the job is given is one of these:
 //
-// A lasting error is blamed on the machine that reports it until other machines meet it too, so that machine
-// is out until it restarts. So is one that is too small. Health says who is out for a while.
+// - A member gets tasks and stripes. One that lacks only the store gets no tasks, but still serves its rows.
+// - A spare is sound, but the plan needs no more members.
+// - An ailing worker stands by for as long as Health says, and keeps what it holds for its return.
+// - A barred worker is out until it restarts. It is too small, is draining, or has met a lasting error.
+//
+// Only Review makes members. It takes an ailing worker if there would otherwise be too few for the plan, and
+// may recall one that has failed at a task. An error is blamed on the machine that reports it until more than
+// a few have met it, or too few are left. That keeps one bad machine from failing the job.
 #pragma once
 
 #include <functional>

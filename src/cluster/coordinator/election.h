@@ -1,8 +1,13 @@
 // Picks one coordinator to lead, through a record in the store that the leader keeps changing.
 //
-// Each epoch is claimed with put-if-absent, so it has one leader. The leader of an earlier one may go on
-// until it next reads the store or hears from its successor, which only wastes work. One that finds another
-// state folder, or may no longer read its own, steps down.
+// A coordinator stands by, or leads in one epoch. Only this class changes that. A standby claims the next
+// epoch if the record stands still, if it hears over twice as many workers as the leader, or to take over a
+// job on which the leader is stuck. A leader steps down when it learns of a later epoch, finds another state
+// folder, or may no longer read its own.
+//
+// - Each epoch is claimed with put-if-absent, so it has one leader. A restart claims a new one.
+// - A deposed leader goes on until it learns of that, so two may lead at once. That only wastes work, since
+//   each decision about a job is a record that is written once (job/ending_rules.h).
 //
 // A leader that has long had no job rests: it seldom writes the record, so its standbys go by its answers to
 // their pings. A broken link may then depose it, which costs nothing.
@@ -69,7 +74,7 @@ class Election {
   Leadership seen_;
   double read_at_ = 0;
   double seen_at_ = 0;               // When the record last changed.
-  double slowest_call_seconds_ = 0;  // Since then.
+  double slowest_call_seconds_ = 0;  // It counts calls since the record changed.
   double unfit_until_ = 0;           // By the leader's own word.
   double awake_at_ = 0;
   bool was_deposed_at_rest_ = false;

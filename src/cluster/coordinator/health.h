@@ -1,8 +1,11 @@
-// Finds the workers of one job that run, but hold the others up.
+// Finds the workers of one job that run, but hold the others up. It changes who works, and never an answer.
 //
 // Every symptom is judged alike. A worker whose measure is past bearing, and far worse than the usual one,
-// gets a strike and sits out. It returns once its time is up and its own tests pass. Each strike doubles that
-// time, and strikes fade. What ails many is not their fault, so only a few are out at once.
+// gets a strike and sits out. It returns once its time is up and its own tests pass.
+//
+// - Each strike doubles that time, so a worker that keeps failing costs ever less. Strikes fade, and a
+//   restart does not clear them.
+// - What ails many is not their fault, so at most FewOf the fleet are out at once.
 #pragma once
 
 #include <map>

@@ -1,4 +1,12 @@
 // The jobs that the leader knows of, from their acceptance until they have ended and passed into the history.
+//
+// The queue in the store is the true one. This follows it, since another leader may accept or decide jobs
+// too. A job ends in steps that are each safe to repeat: its verdict is carried out, its ending is stored,
+// its leftovers are deleted, the history gets it, and it leaves the store's queue.
+//
+// - Nobody hears an ending before it is stored, so no later leader can tell another.
+// - The job leaves the store's queue last, so the next leader finds and finishes whatever this one did not.
+//   The exception is a cancelled job whose ending is unknown: see Shelve.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,12 @@
-// What a coordinator does while it leads: it takes the queue's jobs through their stages, and gives workers
-// their orders.
+// What a coordinator does while it leads: it takes the queue's jobs through their stages (see queued_job.h),
+// and gives workers their orders.
+//
+// A Leader lasts for one epoch. The next one rebuilds all that it needs from the store and the heartbeats.
+//
+// - A worker is given to one job at most, so a plan may count on all of its memory.
+// - Orders are whole, and are sent again until a heartbeat has their digest. So any of them may be lost.
+// - A worker that is given to no job gets no orders while its last job may go on, and so keeps what it holds.
+// - An error in one job's step fails only that job, unless it is a passing fault or that job is ending.
 #pragma once
 
 #include <optional>

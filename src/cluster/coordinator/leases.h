@@ -1,4 +1,11 @@
 // Who works on which task of one step.
+//
+// An open task is fresh while it has fewer workers than it wants, and leased while it has any. A lease ends
+// when the task is finished or closed, or when its worker declines it or leaves.
+//
+// A lease is no lock, and has no term. A late task gets a second worker and keeps the first, and a worker
+// that is taken for lost may go on. That is safe because every attempt leads to the same result, and names
+// its parts uniquely. So the times here decide only how much work is done twice.
 #pragma once
 
 #include <algorithm>
@@ -25,9 +32,9 @@ class Leases {
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
   bool Grant(const Address& worker, double now, bool may_hedge = true);
   bool GrantLate(const Address& worker, double now);
-  // The same for a task that a large fleet waits for: one of the last few, if it is at all late.
+  // Grants a task that a large fleet waits for: one of the last few, if it is at all late.
   bool GrantStraggler(const Address& worker, double now);
-  // The same for just this task, if it is fresh.
+  // Grants just this task, if it is fresh.
   bool GrantTask(const Address& worker, uint32_t task, double now);
   // From now on a worker takes fresh tasks until it has so many.
   void set_width(uint32_t tasks) { width_ = tasks; }

@@ -1,4 +1,13 @@
 // What the leader knows of one accepted job.
+//
+// The Leader gives a queued or resting job a crew, and its JobRunner takes it from starting to running. The
+// Leader queues it again if it loses all its workers to another job or gets a revision, and lets it rest if
+// it makes no progress. The JobQueue ends it.
+//
+// - A job has a JobRunner exactly while it is starting or running.
+// - It keeps its receipts when it leaves its crew, and they count again under the same plan.
+// - It ends once, and gets no workers after that. The stage is not stored: a new leader finds each job as
+//   queued, and learns from its records whether it was ending.
 #pragma once
 
 #include <memory>

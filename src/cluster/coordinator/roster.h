@@ -1,4 +1,10 @@
 // The workers that a coordinator can talk to. Standbys keep one too, so that they can take over at once.
+//
+// A worker is alive from a heartbeat on. It is lost once its connection closes, or it has long been silent or
+// left pings unanswered, and it may come back. A heartbeat has a worker's whole state, so only the latest is
+// kept. A new incarnation means that the worker has restarted, and has lost all that it held in memory.
+//
+// A loss is only a guess. The worker may still run and write, so nothing may rest on its having stopped.
 #pragma once
 
 #include <algorithm>

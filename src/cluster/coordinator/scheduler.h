@@ -1,6 +1,13 @@
-// Drives one job through its steps: leases tasks, and collects receipts. Its Placement sees to the base.
+// Drives one job through its steps: leases tasks, and collects receipts. Its Placement sees to the base. It
+// never sees a vector or a tile. All that it knows can be rebuilt from the store and from heartbeats.
 //
-// It never sees a vector or a tile. All that it knows can be rebuilt from the store and from heartbeats.
+// It leases tasks until the board is done, and then has every part read back. Tasks whose parts are missing
+// or damaged are leased again. It ends with one proposal, to commit or to fail.
+//
+// - It takes receipts only from heartbeats about this very plan, so no other plan's late work can count.
+// - It proposes a commit only if the parts of all receipts were found sound, and their sums hold.
+// - A receipt with a refusal or an amendment never counts, so a later leader learns the same.
+// - Receipts are saved every few seconds. One that is lost with its leader costs only time.
 #pragma once
 
 #include <functional>
@@ -123,7 +130,7 @@ class Scheduler {
   bool crew_is_stale_ = false;
   bool are_most_idle_ = false;
   double whole_at_ = runtime_.Now();         // When the blocks last waited for no rows.
-  std::map<Address, double> swamped_since_;  // And hardly any other.
+  std::map<Address, double> swamped_since_;  // It is empty if more than a few are swamped.
   std::set<Address> laggards_;
   double lag_due_at_ = 0;
   std::set<uint32_t> announced_steps_;

@@ -46,9 +46,9 @@ class SecondOpinions {
   bool may_lead() const { return has_polled_ && !is_questioned_ && !state_fault_; }
   // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
   bool state_is_confirmed() const { return state_is_confirmed_; }
-  // The same, after a look at whether another coordinator has had it confirmed since this one began.
+  // Says that again, after a look at whether another coordinator has had it confirmed since this one began.
   Future<bool> ReadConfirmation();
-  // As in job/ending_rules.h.
+  // Whether this process began before the job had records. See job/ending_rules.h.
   bool IsWitnessOf(const std::string& job_id) const {
     return earlier_jobs_ && !earlier_jobs_->contains(job_id);
   }

@@ -2,6 +2,12 @@
 //
 // Each stripe first gets the copies that its predicted load calls for. Beyond those there is one rule: a
 // stripe whose holders will be done late gets another copy, if it then ends sooner. See Ease.
+//
+// A copy is loading until its holder reports it, and is then ready. It goes with its worker, or to make room.
+//
+// - No worker is given more stripes than Layout::max_stripes_per_worker, which is what the plan has room for.
+// - A copy makes room only if another of its stripe is ready, so a repair cannot cause a loss.
+// - No answer rests on this view, which may be old. Owners check each result by its stripe's fingerprint.
 #pragma once
 
 #include <cmath>

@@ -74,7 +74,7 @@ class SuspectTasks {
   static constexpr double kFarMore = 4;
 
   double barren_turnover_ = 0;  // How often the whole crew has been replaced since the last acquittal.
-  double turnover_ = 0;         // The same since the start.
+  double turnover_ = 0;         // How often it has been since the start.
   std::map<TaskId, Setbacks> tasks_;
   std::map<TaskId, size_t> failures_;
 };

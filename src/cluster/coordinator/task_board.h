@@ -1,10 +1,15 @@
 // The state of every task of one job: which have receipts, which are leased, and where their products are.
 //
-// A step starts once those that it comes after have finished. A task is done again if a worker wants its
-// product and that is lost, so nothing is recomputed that nobody needs.
+// A task is open until it has a receipt, unless nothing needs it yet. It opens again if its product is lost,
+// and then keeps its receipt. If its parts are missing, it loses the receipt too. Only the Scheduler changes
+// the board.
 //
-// A change of pass loads other stripes on every worker. So a block that has lost its answers of an earlier
-// pass is put off until the others have ended their step, and all such blocks then go back together.
+// - A task's first receipt is the one that counts, so the result has the parts of one attempt at each task.
+// - A step starts once those that it comes after have finished. A lost product does not undo that: the steps
+//   that rest on it are stalled. Once its own step has finished, it is made again only if a worker wants it.
+// - The blocks of only one pass are leased at a time, since a change of pass loads other stripes on every
+//   worker. So a block that has lost its answers of an earlier pass is put off until the others have ended
+//   their step, and all such blocks then go back together.
 #pragma once
 
 #include <map>

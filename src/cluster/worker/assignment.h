@@ -1,4 +1,7 @@
 // One task that is leased to this worker: it waits for its broadcasts, gathers its needs, and runs.
+//
+// It reports a receipt only after its parts are written and its product is handed to the ProductStore.
+// Heartbeats repeat the receipt until the orders drop the task, so a lost one costs nothing.
 #pragma once
 
 #include <optional>

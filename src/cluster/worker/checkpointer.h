@@ -1,7 +1,13 @@
 // Saves how far a long search has come, and finds what an earlier try at it has saved.
 //
-// A waypoint has the span's best rows, and names the visits whose answers are among them. It only saves time,
-// so its errors are ignored. A search of a few seconds calls the store only while the fleet loses blocks.
+// A waypoint has the span's best rows, and names the visits whose answers are all among them.
+//
+// - Its name is a hash of the queries and of all stripes' fingerprints, so only the same search finds it.
+// - It has each visit's meetings, so the block's sums hold whether a visit is made or skipped.
+// - None is saved in a round that the floors have chosen, since the next try would choose other visits.
+//
+// It only saves time, so its errors are ignored. A search of a few seconds calls the store only while the
+// fleet loses blocks.
 #pragma once
 
 #include <map>
@@ -49,9 +55,9 @@ class Checkpointer {
   double unsaved_seconds_ = 0;  // Of holders.
   bool is_stored_ = false;
   std::optional<Waypoint> found_;
-  double saved_at_ = 0;                     // Or looked for.
-  std::map<uint64_t, VisitSums> answered_;  // As in Waypoint.
-  std::map<uint64_t, VisitSums> counted_;   // Likewise, but not yet noted.
+  double saved_at_ = 0;                     // When it was last saved or looked for.
+  std::map<uint64_t, VisitSums> answered_;  // The next waypoint names these visits.
+  std::map<uint64_t, VisitSums> counted_;   // These have answers that may be unmerged or partial.
   MeetingsByStripe meetings_;
   uint64_t skipped_pairs_ = 0;
   Scope scope_{context_.runtime};

@@ -8,6 +8,9 @@
 // If a tile is late, it is first offered again to the holder that has it, which claims it only if the tile
 // never arrived. Another holder gets it only when the first is lost, silent or far later than usual. A block
 // hedges one tile at a time against holders that still answer.
+//
+// An open visit is parked, on offer, or with one or more holders. It stays open until an answer closes it, so
+// any message may be lost or repeated. Holders keep no state that the owner could not send again.
 #pragma once
 
 #include <functional>
@@ -29,7 +32,7 @@ double ShareOfFullTile(const Layout& layout, size_t queries);
 
 class Delivery {
  public:
-  // As in Parking, whose visits are open too.
+  // The arguments are those of its Parking, whose visits count as open too.
   Delivery(JobContext& context, TaskId task, const std::shared_ptr<const Span>& span,
            std::function<void()> on_returned)
       : context_(context),

@@ -6,6 +6,11 @@
 // searches.
 //
 // A ticket is in one place at a time: among the offers, in the elevator's lines, claimed, or running.
+//
+// - A tile is scored only on a stripe that is ready. Its result names the stripe's fingerprint and the probes
+//   that it answers, so that the owner can check it.
+// - The rows of a result depend only on the tile and the stripe, and not on what the tile was joined with.
+// - The holder may forget any ticket, since its owner repeats whatever stays unanswered.
 #pragma once
 
 #include <array>

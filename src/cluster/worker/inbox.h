@@ -1,12 +1,15 @@
 // Keeps the queries of the tiles that owners have parked at this holder, in memory or on scratch.
 //
 // A tile batch is arriving, from its first piece to its last, and is then parked. It goes with its last tile.
-// It is only a copy: its owner sends again whatever is declined, dropped or damaged here.
 //
-// A tile batch that the planned room cannot take is declined. In memory, its tiles share its queries. On
-// scratch, pieces gather until they fill a segment, which has each tile's queries together, stripe by stripe.
-// So a stop reads only what it needs, and in order. A piece that comes while the disk is far behind is
-// refused.
+// - Its pieces are checked by their seals, and taken once and in order. The Holder hears of its tiles only
+//   when all have come, so no search misses a query.
+// - It is admitted only if the planned room can take all of it, and is otherwise declined.
+// - It is only a copy: its owner sends again whatever is declined, dropped or damaged here.
+//
+// In memory, a batch's tiles share its queries. On scratch, pieces gather until they fill a segment, which
+// has each tile's queries together, stripe by stripe. So a stop reads only what it needs, and in order. A
+// piece that comes while the disk is far behind is refused.
 #pragma once
 
 #include <functional>

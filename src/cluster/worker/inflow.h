@@ -1,5 +1,9 @@
-// Brings the rows of one need, piece by piece, from the workers or files that hold the products. Each product
-// comes exactly once. If one is lost or damaged, the inflow asks the leader to have it made again, and waits.
+// Brings the rows of one need, piece by piece, from the workers or files that hold the products.
+//
+// A product is unasked, asked of one keeper, or here. An answer names the products that it has, and the rest
+// are unasked again, as are all of a question that fails. Only one answer to a question counts. So each
+// product comes exactly once, whoever has made it. If one is lost or damaged, the inflow asks the leader to
+// have it made again, and waits.
 #pragma once
 
 #include <functional>

@@ -1,10 +1,17 @@
 // Takes one block of queries along its itinerary, span by span, merges what comes back, and writes it.
-//
-// A block whose queries probe begins under the early deal, and parks its first round. Nothing is merged
-// before the final deal is known, and if that sends probes elsewhere, the round is made again.
-//
-// A round is over only when each of its visits has been answered; a second answer to one is ignored.
 // Everything that grows with the block happens off the loop.
+//
+// A span goes through rounds of visits. A visit waits, is open in the Delivery, is answered, and is merged. A
+// visit that a waypoint has is skipped. A round is over only when each of its visits is merged or skipped.
+//
+// - Only the first answer to a visit counts. Each has a random number, so no other attempt's answer fits it.
+// - Floors come only from rows that are merged, or from a threshold. So a stale one is never too high.
+// - An answer is merged only if it is from a stripe with the fingerprint that the final deal gives.
+// - The block writes nothing until its answers add up to all that its queries must meet (join/meetings.h).
+//
+// A block whose queries probe may begin under the early deal, and park its first round. It merges nothing
+// before the final deal is known. If that sends probes elsewhere, the round is made again, and only those
+// visits stay open that it has too.
 #pragma once
 
 #include <functional>
@@ -55,7 +62,7 @@ class Owner {
   Future<> AwaitFinalDeal();
   // Makes `span_` of the block's queries from `first` on, and returns its first round.
   Future<Round> Route(std::shared_ptr<const Block> block, size_t first);
-  // The same, but it returns only under the final deal, and without the visits that it has parked meanwhile.
+  // Routes too, but returns only under the final deal, and without the visits that it has parked meanwhile.
   Future<Round> BeginSpan(std::shared_ptr<const Block> block, size_t first);
   // Takes in a waypoint that has come, and the visits that holders have returned.
   void CatchUp();
@@ -63,8 +70,8 @@ class Owner {
   Future<Round> Travel();
   // In this round of an exact join, only the order of the visits decides how soon the floors rise.
   bool HasNoHome() const;
-  // And the job has too few blocks for their luck to even out, and so few queries that each stripe can get
-  // them anew.
+  // It HasNoHome, the job has too few blocks for their luck to even out, and so few queries that each stripe
+  // can get them anew.
   bool DecidesTheShuffle() const;
   void ArrangeVisits();
   void OpenVisits();
@@ -82,7 +89,7 @@ class Owner {
   std::shared_ptr<const Span> span_;
   std::optional<Checkpointer> checkpointer_;  // Of the span.
   Round round_;              // Holds the visits that are not open yet, with the next one last.
-  std::vector<Visit> away_;  // Likewise, until their floors are known.
+  std::vector<Visit> away_;  // These visits wait until their floors are known.
   Delivery delivery_{context_, task_, span_, [this] { on_result_(); }};
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;

@@ -34,7 +34,7 @@ class Parking {
     uint64_t tile_batch = 0;
     bool is_parked = false;
     std::set<Address> spares;  // The other holders that it was offered to.
-    bool has_spares = false;   // Or had none to choose from.
+    bool has_spares = false;   // It was offered to others, or had none to choose from.
     double due_since = 0;      // It has had its floors, and a ready stripe.
     double reminded_at = 0;
   };

@@ -1,4 +1,8 @@
-// The products that this worker keeps in memory, and hands out pieces of.
+// The products that this worker keeps, in memory or on scratch, and hands out pieces of.
+//
+// A product is being made, perhaps while it waits for the lists, and is then kept unchanged until it is
+// dropped. Heartbeats list it in both states, and questions wait for it. Giving rows removes none, so the
+// same question serves a stripe's first filling and its repair.
 #pragma once
 
 #include <map>

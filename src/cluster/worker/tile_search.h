@@ -13,7 +13,7 @@ namespace nearjoin {
 struct TileSearch {
   struct Outcome {
     std::vector<TileResult> results;  // For each ticket.
-    // Likewise, for an owner on this worker. Others get them sealed in the results.
+    // An owner on this worker gets its rows here, by ticket. Others get them sealed in the results.
     std::vector<Candidates> candidates;
     Counters fetched;
   };

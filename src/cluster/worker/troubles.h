@@ -23,7 +23,7 @@ class Troubles {
 
   // `task` names a task that another worker can run, to tell whether the job or this worker is at fault.
   void Note(const Error& error, std::optional<TaskId> task = {});
-  // The same for an error that says nothing about the worker's use to its peers.
+  // Notes an error that says nothing about the worker's use to its peers.
   void NoteFailedTest(const Error& error) { Record(error, {}); }
   void set_only_serves(bool only_serves) { fails_to_serve_ &= only_serves_ = only_serves; }
   // Reports that a task's product is lost or damaged. With no task, any product of the step may be. The

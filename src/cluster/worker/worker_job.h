@@ -1,4 +1,14 @@
-// A worker's part in one run of a job: it follows the latest orders, and routes its peers' messages.
+// A worker's part in one plan of a job: it follows the latest orders, and routes its peers' messages.
+//
+// A worker follows the leader with the highest epoch that it hears, and has one WorkerJob at most. That first
+// waits for the plan, then has begun, and is destroyed when orders name another plan or none. Only
+// KeptStripes outlast it.
+//
+// - Only orders start tasks and stripes, and whatever they leave out is dropped.
+// - It takes no peer's message about another plan, so another job's or revision's rows cannot mix in.
+// - It opens its StoreGate only once it has seen the job's records and marker. Without those mounts it would
+//   write to its own disk.
+// - Nothing here must last, so the process may be killed at any time.
 #pragma once
 
 #include <map>

@@ -23,7 +23,7 @@ void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sin
 // Appends the lengths of rows [first, first + count) of a chunk that is measured in rows.
 void DecodeLengths(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t count,
                    Lengths& lengths);
-// Likewise appends whether each list is not null.
+// Appends for each of those rows whether its list is not null.
 void DecodeValidity(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t count,
                     std::vector<bool>& validity);
 

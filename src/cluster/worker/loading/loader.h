@@ -1,7 +1,12 @@
 // Brings one stripe to this worker, builds it, and hands its slots to the other holders.
 //
-// A stripe is filled and built by the early deal's cuts, while the fleet still reads the base. It
-// is ready once it matches the final deal. If that gives it other keys, it begins again.
+// A stripe is filled by a Supply, built, checked, and then ready. It may be filled and built by the early
+// deal's cuts, while the fleet still reads the base. If the final deal gives it other keys, it begins again.
+// One that an earlier job has left waits for the final deal, and is then ready or dropped.
+//
+// - One that is gathered or kept is ready only with the fingerprint that this job expects. For a gathered
+//   stripe that is a sum over its rows, so a row that is lost or repeated on the way shows here.
+// - No tile is scored on it before it is ready, and its rows never change after that.
 #pragma once
 
 #include <functional>

@@ -29,7 +29,7 @@ class SharedReading final : public Supply {
     bool asking = false;
     bool reading = false;
     bool needs_store = false;
-    bool has_read = false;  // But its turn is not over.
+    bool has_read = false;  // Its rows are read, but it still has its permit.
     Turnstile::Permit question_permit;
     Turnstile::Permit read_permit;
     HeldRows rows;
