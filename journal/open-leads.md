@@ -36,7 +36,6 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Delays**
 
-- After an amendment, `Replanner` does not weigh a grown fleet again, since `fleet.weighed` stays. A job of 5 s that was planned for one of 12 workers then took over 100 s. Clearing it with each amendment may be enough.
 - A streamed base with a few queries that exclude very many pairs begins again with tiny blocks, and takes ten times as long.
 - One worker that loses 30 to 60% of its peers' packets stretched a job of 3 s to 31 to 170 s, and sat out late or never.
 - After a peer's pause of 2.5 s, a cut-off worker twice cost 30 s in place of 6 to 9. The pause may pass for congestion.
