@@ -101,8 +101,45 @@ A profile of 200k x 4M x 256 on 12 workers (VNNI, two copies, a loaded Xeon) gav
 The first takes the **projection** from 940 to about 910 core-hours, by 8% of the near tiles.
 
 400k x 8M x 256 in 256 clusters, on 12 workers of an idle EPYC with only AVX2, took 385, 416 and 400 core-seconds, in turn with 436, 463 and 448 for 0.3.0.
-That is **1.12x, where 1.4x was wanted**, with equal rows. It has not been timed with VNNI at that size. `share_bench` at the full size, with 63 stripes and 96 blocks,
-did not end in the 330 s that it was given on those 32 cores, so its 1.7x is untested. In one process, four sets like those of `make bench` took 0.89 to 1.02 of 0.3.0's CPU time.
+That is **1.12x, where 1.4x was wanted**, with equal rows. In one process, four sets like those of `make bench` took 0.89 to 1.02 of 0.3.0's CPU time.
+
+With VNNI it was timed only at half that size, in the same 36 stripes, in turn on a loaded Xeon: 94, 86 and 100 core-seconds against 99, 118 and 119, with equal rows. That is **1.20x**.
+The multiplying loop is 22% of it, and no other function has 5%, so nothing small is left to gain.
+
+A sketch's drift first went by its length after the rotation, which can be 2% shorter. With the reflection `I - (2/d) 11'` at 1,475 dims, the kernel's error was 1.0057 times its bound.
+No release had that, and no join was seen to lose a row. `rotation_test.cc` has the case.
+
+## True tiles at the full size
+
+`share_bench --query-rows 120M --base-rows 1.5B --dims 256 --workers 600 --stripes 5400 --block-rows 6597 --kept-stripes 18 --kept-blocks 36 --memory 56G` takes 2.7 core-hours and 17 GB,
+nearly all to generate and sort the rows. So it ran once, with a patch that saved its stripes, blocks and floors. A small program then timed those 648 tiles, of about 5,800 queries, with each version's kernel.
+The versions ran side by side with VNNI on a loaded Xeon, and found equal rows.
+
+| ms a tile, three runs | 0.3.0 | Now | Gain |
+|---|---|---|---|
+| All | 37.5, 37.4, 36.5 | 28.3, 26.0, 26.2 | **1.38x, where 1.7x was wanted** |
+| The 594 that find nothing | 24.8, 23.9, 23.8 | 16.4, 14.9, 15.2 | 1.55x |
+| The other 54 | 178, 186, 177 | 159, 148, 147 | 1.19x |
+| All, searched only for a first row, as sketches are | 36.6, 34.8, 31.4 | 25.5, 22.8, 23.9 | 1.42x |
+| All, where 0.3.0 shares no spaces, as in its own `share_bench` | 46.7, 46.4, 47.8 | 28.8, once | 1.63x. That flatters, since its workers did share |
+
+The run itself **projects** 820 core-hours of scoring, give or take 100 for its few dear tiles. With shipping and reading that is about 1,000, so the 910 above is hopeful for this machine.
+With AVX2 alone, far tiles cost 1.7 times as much and near ones 3.4 times (41 clusters, one run), which about doubles the job.
+A true far tile costs twice one of 41 clusters. Projecting is 38% of it, multiplying 18%, unpacking 9%, sorting 7%, and preparing the queries about 7%.
+
+## Which worker gets the dear stripes
+
+Every block visits every holder, so the busiest holder sets the pace. A hot cluster's stripe costs about four times an ordinary one, and stripes were placed at random.
+This is a NumPy **model** of the generator's clusters with the tiles' prices, before any [relief](relief.md). Each figure is the mean of 100 draws.
+
+| The busiest holder's work over the mean | 356 workers, two passes | 356, one pass | 600 |
+|---|---|---|---|
+| At random | 1.82 | 1.62 | 1.91 |
+| **Round the workers, in the order of the lists** | 1.34 | 1.31 | 1.48 |
+| Weighed by the queries that are at home in each | 1.32 | 1.27 | 1.35 |
+
+Weights gain little more. They would make the early deal wait for the queries, and work here only because our hot clusters also draw more queries.
+Workers that share one machine's cores hide any imbalance, so the gain has not been timed. Where a worker has under eight stripes, each is several runs from far apart, and they are placed as before.
 
 ## What is left, in order
 
