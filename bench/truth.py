@@ -62,13 +62,20 @@ class Truth:
         """From a matrix of base positions with a line for each sampled query; -1 is padding."""
         return float(np.mean([self._recall(sample, rows) for sample, rows in enumerate(base_rows)]))
 
-    def recall_of_result(self, path: Path) -> float:
-        """From a join's output, over the sampled queries that it holds."""
+    def _recalls_of_result(self, path: Path) -> Doubles:
+        """From a join's output, for the sampled queries that it holds, lowest first."""
         result = pq.read_table(path, filters=pc.field("query_id").isin(self._ids))
         query_ids = result["query_id"].to_numpy()
         base_rows = self._by_id[np.searchsorted(self._sorted_ids, result["base_id"].to_numpy())]
         answered = np.flatnonzero(np.isin(self._ids, query_ids)).tolist()
-        return float(np.mean([self._recall(i, base_rows[query_ids == self._ids[i]]) for i in answered]))
+        return np.sort([self._recall(i, base_rows[query_ids == self._ids[i]]) for i in answered])
+
+    def recall_of_result(self, path: Path) -> float:
+        return float(self._recalls_of_result(path).mean())
+
+    def worst_tenth_of_result(self, path: Path) -> float:
+        """The mean recall of the tenth of the queries that have the lowest."""
+        return float(np.array_split(self._recalls_of_result(path), 10)[0].mean())
 
     def require_complete(self, path: Path) -> None:
         counts = pc.value_counts(pq.read_table(path, columns=["query_id"])["query_id"]).field("counts")

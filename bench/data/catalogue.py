@@ -59,6 +59,7 @@ NAMED: dict[str, Recipe] = {
 }
 # These take minutes to make and to join exactly, so a suite has them only if --only names them.
 LARGE: dict[str, Recipe] = {
+    "sentences768": partial(_hold_out, real.wide_sentence_vectors),
     "phrases": partial(_hold_out, real.phrase_vectors, 350_000),
     "phrases-self": partial(_self_join, real.phrase_vectors),
     "phrases-many": partial(_hold_out, real.phrase_vectors, 2_000_000, 50_000),

@@ -1,9 +1,9 @@
-"""Real embeddings, from public packages and a public model."""
+"""Real embeddings, from public packages and public models."""
 
 import gzip
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from importlib.metadata import distribution
@@ -12,11 +12,13 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 from huggingface_hub import hf_hub_download
+from threadpoolctl import threadpool_limits
 from tokenizers import Tokenizer
 
+from bench.data import mpnet
 from bench.data.packages import from_conda
 from bench.data.phrases import phrases
-from bench.tables import Floats, core_count, to_unit_length
+from bench.tables import Floats, Ids, core_count, to_unit_length
 
 SENTENCE_MODEL = "Xenova/all-MiniLM-L6-v2"  # sentence-transformers' model, exported to ONNX.
 MAX_TOKENS = 32
@@ -67,9 +69,21 @@ def one_thread_session(model: str | bytes) -> onnxruntime.InferenceSession:
     return onnxruntime.InferenceSession(model, options)
 
 
-def _embed(texts: list[str], weights: str) -> Floats:
-    """Unit-length 384-dim embeddings, in another order than the texts."""
-    tokenizer = Tokenizer.from_file(hf_hub_download(SENTENCE_MODEL, "tokenizer.json"))
+def _mini_lm(weights: str) -> Callable[[Ids], Floats]:
+    session = one_thread_session(hf_hub_download(SENTENCE_MODEL, weights))
+
+    def encode(tokens: Ids) -> Floats:
+        ones, zeros = np.ones_like(tokens), np.zeros_like(tokens)
+        inputs = {"input_ids": tokens, "attention_mask": ones, "token_type_ids": zeros}
+        states: Floats = session.run(None, inputs)[0]
+        return states
+
+    return encode
+
+
+def _embed(texts: list[str], model: str, encode: Callable[[Ids], Floats]) -> Floats:
+    """Unit-length embeddings, in another order than the texts."""
+    tokenizer = Tokenizer.from_file(hf_hub_download(model, "tokenizer.json"))
     tokenizer.no_padding()
     tokenizer.enable_truncation(MAX_TOKENS)
     by_length: dict[int, list[list[int]]] = {}  # Batches of one length need no padding.
@@ -81,23 +95,25 @@ def _embed(texts: list[str], weights: str) -> Floats:
         for rows in by_length.values()
         for first in range(0, len(rows), BATCH_SENTENCES)
     ]
-    model = one_thread_session(hf_hub_download(SENTENCE_MODEL, weights))
+    with threadpool_limits(1), ThreadPoolExecutor(core_count()) as pool:
+        means = pool.map(lambda tokens: encode(tokens).mean(axis=1), batches)
+        return to_unit_length(np.concatenate(list(means)))
 
-    def embed(tokens: np.ndarray) -> Floats:
-        ones, zeros = np.ones_like(tokens), np.zeros_like(tokens)
-        states = model.run(None, {"input_ids": tokens, "attention_mask": ones, "token_type_ids": zeros})[0]
-        return to_unit_length(states.mean(axis=1))
 
-    with ThreadPoolExecutor(core_count()) as pool:
-        return np.concatenate(list(pool.map(embed, batches)))
+def _sentences() -> list[str]:
+    """The distinct sentences of two dictionaries."""
+    return sorted({text.strip() for text in (*_wordnet_texts(), *_gcide_texts())})
 
 
 def sentence_vectors() -> Floats:
-    """Of two dictionaries' distinct sentences."""
-    return _embed(sorted({text.strip() for text in (*_wordnet_texts(), *_gcide_texts())}), "onnx/model.onnx")
+    return _embed(_sentences(), SENTENCE_MODEL, _mini_lm("onnx/model.onnx"))
+
+
+def wide_sentence_vectors() -> Floats:
+    return _embed(_sentences(), mpnet.MODEL, mpnet.Encoder())
 
 
 @cache
 def phrase_vectors() -> Floats:
     """With the model's 8-bit weights, which are three times as quick."""
-    return _embed(phrases(), "onnx/model_quantized.onnx")
+    return _embed(phrases(), SENTENCE_MODEL, _mini_lm("onnx/model_quantized.onnx"))

@@ -10,7 +10,7 @@ from bench.tables import Floats, Ids
 EXACT = "faiss-exact"
 GRAPH = "symphony-qg"
 APPROXIMATE = [
-    *("faiss-flat", "faiss-sq8", "faiss-pq", "faiss-pq-residual", "faiss-big-batch"),
+    *("faiss-flat", "faiss-sq8", "faiss-pq", "faiss-pq-residual", "faiss-rabitq", "faiss-big-batch"),
     *("scann-flat", "scann-ah", "scann-soar"),
     GRAPH,
 ]

@@ -1,4 +1,4 @@
-"""Faiss: brute force, and IVF in five forms."""
+"""Faiss: brute force, and IVF in six forms."""
 
 import io
 import os
@@ -22,6 +22,7 @@ ENCODINGS = {
     "faiss-sq8": "SQ8",
     "faiss-pq": "PQ{half_dims}x4fs,RFlat",
     "faiss-pq-residual": "PQ{half_dims}x4fsr,RFlat",
+    "faiss-rabitq": "RaBitQfs,RFlat",
 }
 BLOCK_ROWS = 512
 
@@ -109,7 +110,7 @@ def build(base: Floats, metric: str, knobs: Knobs) -> Index:
     dims = base.shape[1]
     encoding = ENCODINGS[knobs.engine].format(half_dims=dims // 2)
     # Unit vectors rank alike under both metrics, and Faiss's codes keep more of the L2 order.
-    coded = encoding.startswith("PQ")
+    coded = encoding.endswith("RFlat")
     index = faiss.index_factory(dims, f"IVF{knobs.lists},{encoding}", METRICS["l2" if coded else metric])
     training_rows = min(len(base), TRAINING_ROWS_PER_LIST * knobs.lists)
     index.train(base[np.random.default_rng(0).choice(len(base), training_rows, replace=False)])

@@ -22,6 +22,11 @@ class Point:
     engine: str
     timing: Timing
     recall: float
+    worst_tenth: float
+
+    @property
+    def recalls(self) -> str:
+        return f"{self.recall:.3f}, {self.worst_tenth:.2f}"
 
 
 @dataclass(frozen=True)
@@ -58,8 +63,8 @@ class Track:
             self._truth.require_complete(join.out)
         engines = [*programs, *(each.engine for each in knobs)]
         points = [
-            Point(engine, timing, self._truth.recall_of_result(command.out))
-            for engine, timing, command in zip(engines, timings, commands, strict=True)
+            Point(engine, timing, self._truth.recall_of_result(out), self._truth.worst_tenth_of_result(out))
+            for engine, timing, out in zip(engines, timings, (each.out for each in commands), strict=True)
         ]
         ours, *release = points[: len(joins)]
         return Race(self._job.data.folder.name, mode, target, ours, points[len(joins) :], release)
@@ -120,13 +125,14 @@ def run(harness: Harness, modes: Sequence[str], recalls: Sequence[float], peers:
         ours, peer = race.ours, _best_peer(race)
         speedup = peer.timing.median / ours.timing.median
         table.add(
-            *(race.data_set, race.mode, race.target, f"{speedup:.1f}x", ours.timing, f"{ours.recall:.3f}"),
-            *(peer.engine, peer.timing, f"{peer.recall:.3f}"),
+            *(race.data_set, race.mode, race.target, f"{speedup:.1f}x", ours.timing, ours.recalls),
+            *(peer.engine, peer.timing, peer.recalls),
             *against(ours.timing, [point.timing for point in race.release]),
             merit=speedup,
         )
-        others = (f"{p.engine} {p.timing} s at {p.recall:.3f}" for p in race.peers + race.release)
+        others = (f"{p.engine} {p.timing} s at {p.recalls}" for p in race.peers + race.release)
         table.note(f"{race.data_set}, {race.mode}, {race.target}: {'; '.join(others)}")
+    table.note("Each recall is followed by that of the worst tenth of the queries.")
     if len(recalls) > 1:
         plot = harness.data_folder / "recall.png"
         _plot(races, f"Parquet to Parquet on {len(harness.cores)} cores", plot)
