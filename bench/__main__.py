@@ -21,6 +21,7 @@ from bench.suites import (
     options,
     passes,
     scaling,
+    versions,
 )
 
 
@@ -86,6 +87,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     suite.add_argument("--dims", type=int, default=64)
     suite.add_argument("--methods", nargs="+", choices=["exact", "approx"], default=["exact", "approx"])
+    suite = add("versions", versions.__doc__, lambda harness, args: versions.run(harness, args.earlier))
+    suite.add_argument("--earlier", nargs="+", type=Path, required=True, metavar="PROGRAM")
     suite = add(
         "tune", "Tune the approximate peers again.", lambda harness, args: approx.tune(harness, args.engines)
     )

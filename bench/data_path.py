@@ -8,6 +8,7 @@ import json
 import os
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,7 @@ def main() -> None:
     parser.add_argument("--memory", default="3G", help="of each worker")
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--out", type=Path, help="keep the result here")
+    parser.add_argument("--json", action="store_true", help="print only the wall and CPU time, as JSON")
     args, options = parser.parse_known_args()
 
     def run(*words: object) -> Any:
@@ -36,11 +38,14 @@ def main() -> None:
         try:
             pids = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
             tables = ["--queries", args.tables / "queries", "--base", args.tables / "base"]
-            before = sum(map(core_seconds, pids))
+            start, before = time.perf_counter(), sum(map(core_seconds, pids))
             report = run("join", *tables, "--out", out, "--cluster", folder / "cluster.json", *options)
-            used = sum(map(core_seconds, pids)) - before
+            seconds, used = time.perf_counter() - start, sum(map(core_seconds, pids)) - before
         finally:
             run("cluster", "down", "--dir", folder)
+        if args.json:
+            print(json.dumps({"seconds": seconds, "call_cpu_seconds": used}))
+            return
         size = sum(file.stat().st_size for file in args.tables.glob("*/*.parquet"))
         print(
             f"{report['seconds']:.1f} s, {used:.1f} core-s, {used / size * 1e9:.2f} core-ns a byte,",

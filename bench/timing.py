@@ -25,6 +25,8 @@ class Command:
     environment: Mapping[str, str] = field(default_factory=dict)
     charge: Callable[[float, Report], float] = lambda wall_seconds, _: wall_seconds
     """The seconds that a run counts for."""
+    may_fail: bool = False
+    """If it fails, it drops out, and the suite goes on."""
 
 
 @dataclass
@@ -33,6 +35,7 @@ class Timing:
     cpu_seconds: list[float] = field(default_factory=list)
     peak_bytes: int = 0
     report: Report = field(default_factory=dict)
+    failure: str = ""
 
     @property
     def median(self) -> float:
@@ -47,8 +50,13 @@ class Timing:
         return f"{self.peak_bytes / 1e9:.1f}"
 
     def __str__(self) -> str:
-        spread = f" ({min(self.seconds):.3g}-{max(self.seconds):.3g})" if len(self.seconds) > 1 else ""
-        return f"{self.median:.3g}{spread}"
+        return brief(self.seconds)
+
+
+def brief(seconds: Sequence[float]) -> str:
+    """The median, and the range in brackets."""
+    low, median, high = (f"{float(f'{pick(seconds):.3g}'):g}" for pick in (min, statistics.median, max))
+    return f"{median} ({low}-{high})" if len(seconds) > 1 else median
 
 
 def against(ours: Timing, others: Sequence[Timing]) -> list[object]:
@@ -61,8 +69,9 @@ def alternate(commands: Sequence[Command], cores: Sequence[int], repeats: int) -
     timings = [Timing() for _ in commands]
     for _ in range(repeats):
         for command, timing in zip(commands, timings, strict=True):
-            _touch_memory(max(each.peak_bytes for each in timings))
-            _run(command, cores, timing)
+            if not timing.failure:
+                _touch_memory(max(each.peak_bytes for each in timings))
+                _run(command, cores, timing)
     return timings
 
 
@@ -85,6 +94,10 @@ def _run(command: Command, cores: Sequence[int], timing: Timing) -> None:
         capture_output=True,
         text=True,
     )
+    if process.returncode != 0 and command.may_fail:
+        print(process.stdout, process.stderr, file=sys.stderr)
+        timing.failure = f"failed with exit code {process.returncode}"
+        return
     if process.returncode != 0:
         raise SystemExit(f"failed: {' '.join(argv)}\n{process.stdout}{process.stderr}")
     output, _, last_line = process.stdout.rstrip().rpartition("\n")

@@ -17,6 +17,11 @@ CHUNK_ROWS = 2048
 TIE_TOLERANCE = 1e-12  # Relative: the brute force sums in another order than nearjoin.
 
 
+def _files(result: Path) -> list[Path]:
+    """A result is one file, a folder of them, or a Delta table of one version."""
+    return sorted([*result.glob("*.parquet"), *result.rglob("*.pq")]) if result.is_dir() else [result]
+
+
 class Truth:
     """Knows the k-th best score of each sampled query. Any row that reaches it is a right answer."""
 
@@ -64,7 +69,7 @@ class Truth:
 
     def _recalls_of_result(self, path: Path) -> Doubles:
         """From a join's output, for the sampled queries that it holds, lowest first."""
-        result = pq.read_table(path, filters=pc.field("query_id").isin(self._ids))
+        result = pq.read_table(_files(path), filters=pc.field("query_id").isin(self._ids))
         query_ids = result["query_id"].to_numpy()
         base_rows = self._by_id[np.searchsorted(self._sorted_ids, result["base_id"].to_numpy())]
         answered = np.flatnonzero(np.isin(self._ids, query_ids)).tolist()
@@ -78,7 +83,8 @@ class Truth:
         return float(np.array_split(self._recalls_of_result(path), 10)[0].mean())
 
     def require_complete(self, path: Path) -> None:
-        counts = pc.value_counts(pq.read_table(path, columns=["query_id"])["query_id"]).field("counts")
+        query_ids = pq.read_table(_files(path), columns=["query_id"])["query_id"]
+        counts = pc.value_counts(query_ids).field("counts")
         if len(counts) != self.query_count or counts.unique().to_pylist() != [self.k]:
             raise SystemExit(f"WRONG ANSWER: some query has not exactly {self.k} rows in {path}")
 

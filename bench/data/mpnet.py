@@ -16,12 +16,12 @@ def _buckets(length: int) -> Ids:
     ahead = np.arange(length) - np.arange(length)[:, None]
     distance = np.abs(ahead)
     far = 8 + (2 * np.log2(distance.clip(min=8) / 8)).astype(np.int64)
-    return np.where(distance < 8, distance, far.clip(max=15)) + 16 * (ahead > 0)
+    return np.asarray(np.where(distance < 8, distance, far.clip(max=15)) + 16 * (ahead > 0))
 
 
 def _gelu(x: Floats) -> Floats:
     """The form with tanh, which is within 0.0005 of the model's own."""
-    return 0.5 * x * (1 + np.tanh(0.7978846 * x * (1 + 0.044715 * x * x)))
+    return np.asarray(0.5 * x * (1 + np.tanh(0.7978846 * x * (1 + 0.044715 * x * x))))
 
 
 class Encoder:
@@ -46,7 +46,7 @@ class Encoder:
         return rows.reshape(*x.shape[:2], -1) + self._weights[f"{name}.bias"]
 
     def _normalise(self, x: Floats, name: str) -> Floats:
-        x = (x - x.mean(axis=-1, keepdims=True)) / np.sqrt(x.var(axis=-1, keepdims=True) + 1e-5)
+        x = np.asarray((x - x.mean(axis=-1, keepdims=True)) / np.sqrt(x.var(axis=-1, keepdims=True) + 1e-5))
         return x * self._weights[f"{name}.LayerNorm.weight"] + self._weights[f"{name}.LayerNorm.bias"]
 
     def _attend(self, x: Floats, name: str, bias: Floats) -> Floats:

@@ -35,7 +35,7 @@ def _write_changed(source: Path, folder: Path) -> None:
     write_table(folder, as_table(base))
 
 
-def _from_copy(command: Command, earlier: Path) -> Command:
+def from_copy(command: Command, earlier: Path) -> Command:
     """Runs the command on a copy of an earlier index, whose files are only linked."""
     copy = shlex.join(["cp", "--archive", "--link", str(earlier), str(command.out)])
     argv = ["sh", "-c", f'{copy} && exec "$@"', "sh", *command.argv]
@@ -49,7 +49,7 @@ def _refreshes(harness: Harness, source: Path) -> list[Command]:
     for name, program in harness.programs().items():
         build = program.nearjoin("index", "--base", base, out=f"refreshed-{name}")
         harness.run_once(build)
-        commands.append(_from_copy(build, build.out.rename(harness.scratch / f"earlier-{name}")))
+        commands.append(from_copy(build, build.out.rename(harness.scratch / f"earlier-{name}")))
     _write_changed(source, base)
     return commands
 
