@@ -1,6 +1,6 @@
 # Blocks with thousands of tiles
 
-Times are from seven virtual cores of a Xeon, under a load of 40 to 70 on 32. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims, at k = 20. No change here alters a row.
+Times are from seven virtual cores of a Xeon, under a load of 40 to 70 on 32. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims, at k = 20. Only the change for chains alters rows.
 
 ## The problem
 
@@ -37,6 +37,25 @@ All but the first were found by reading the code with those counts. They need hu
 
 That is 1.13x over the day before, and 1.55x over 0.3.0. The target of 1.5x is for 1M x 12M, which was not run again. The recalls rest on only 250 queries.
 **The gain is a step, and depends on the size.** At 1,000 MiB some blocks still take a second span, since a job of under five trillion pairs gets no glance, and its plan expects 64 probes.
+
+## Chains that passed for clusters
+
+The first run of the full job on text began again after 607 s, since its check found that the [rule from a quarter](rule-from-a-quarter.md) met 2.2 times the rows that it needed.
+The lists are a pure function of the snapshot, so I trained the very same here, and calibrated on the run's own answers. The check was right.
+
+Queries are one cluster if they share a neighbour's list. With 31,000 matches among 127,808 lists, chance linked them into chains of 16 to 54, of which 17 fell short. Each went to nearly its furthest match,
+and raised the limits of 2,000 to 7,000 lists up to eightfold. No smaller job showed that, since with fewer lists all chains join into one.
+
+A chain's lists are the nearest of about six times as many sampled queries as it has, and a true cluster's of 1.0 to 1.3 times. So where lists outnumber the matches, a group with over three times as many
+is raised only if it falls short by three standard errors. This changes APPROX's rows for such jobs.
+
+| Rule, **measured** on the run's 2,011 held-out queries | Probes | Million pairs | Recall, worst tenth |
+|---|---|---|---|
+| From the quarter, as it ran | 572 | 6.8 | 0.969, 0.851 |
+| **From the quarter, now** | 252 | 3.1 | 0.960, 0.829 |
+| From those queries themselves, on all rows | 257 | 3.2 | 0.962, 0.836 |
+
+That is one sample. I had suspected the hot clusters, which take only 69 probes. The calibration is about nine routings of the sample, or 10 s of a free core with AVX2. It took 44 s there, beside the reading, but ended long before that did.
 
 ## What failed
 

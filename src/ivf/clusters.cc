@@ -1,9 +1,12 @@
 #include "ivf/clusters.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
+#include <iterator>
 #include <span>
 
+#include "base/choices.h"
 #include "base/count_up.h"
 #include "ivf/limits.h"
 
@@ -14,6 +17,10 @@ namespace {
 constexpr double kBusyHeat = 3;
 // The queries that check a rule are a matter of chance too. See journal/rule-from-a-quarter.md.
 constexpr double kCautionBeforeCheck = 1.25;
+// Where lists outnumber the sample's matches, chance links queries into chains. Each lies among far more
+// other queries, which would all pay for its limit. So it must fall short beyond chance. See
+// journal/thousands-of-tiles.md.
+constexpr size_t kMostNearPerMember = 3;
 
 using ListTest = std::function<bool(uint32_t list)>;
 
@@ -50,6 +57,31 @@ Ragged<double> LacksOf(Ragged<double> priorities, const Ragged<uint32_t>& probes
   return priorities;
 }
 
+// In order. Only those that pass the test.
+std::vector<uint32_t> ListsTouchedBy(std::span<const uint32_t> queries, const ListTest& passes,
+                                     const Ragged<uint32_t>& homes, const Ragged<uint32_t>& probes) {
+  std::vector<uint32_t> lists;
+  for (const uint32_t query : queries) {
+    std::ranges::copy_if(homes[query], std::back_inserter(lists), passes);
+    std::ranges::copy_if(probes[query], std::back_inserter(lists), passes);
+  }
+  std::ranges::sort(lists);
+  lists.erase(std::ranges::unique(lists).begin(), lists.end());
+  return lists;
+}
+
+bool ClearlyFallShort(const Ragged<double>& lacks, std::span<const uint32_t> queries, double recall) {
+  const auto count = static_cast<double>(queries.size());
+  double mean = 0;
+  double mean_square = 0;
+  for (const uint32_t query : queries) {
+    const double own = RecallOf(lacks[query], 0);
+    mean += own / count;
+    mean_square += own * own / count;
+  }
+  return FallsShort(mean, std::sqrt(std::max(0.0, mean_square - mean * mean) / count), recall);
+}
+
 // Each cluster that falls short gets higher limits, in all the lists that pass the test and that its queries
 // touch. Returns the highest limit that it set.
 double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, const Ragged<uint32_t>& homes,
@@ -58,19 +90,21 @@ double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, cons
   const Ragged<double> lacks = LacksOf(priorities, probes, limits);
   const std::vector<double> before = limits;
   const Ragged<uint32_t> clusters = ClustersAmong(passes, limits.size(), homes, probes);
+  const bool may_chain = PaysInMethod("chains", homes.values.size() < limits.size());
   double highest = 0;
   for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
     if (clusters[cluster].size() < kFewestInGroup) continue;
     const double lack = LimitFor(lacks, clusters[cluster], recall, {caution});
     if (lack <= 0) continue;
-    for (const uint32_t query : clusters[cluster]) {
-      for (const std::span<const uint32_t> touched : {homes[query], probes[query]}) {
-        for (const uint32_t list : touched) {
-          if (!passes(list)) continue;
-          limits[list] = std::max(limits[list], before[list] + lack);
-          highest = std::max(highest, limits[list]);
-        }
-      }
+    const std::vector<uint32_t> touched = ListsTouchedBy(clusters[cluster], passes, homes, probes);
+    const size_t near = std::ranges::count_if(CountUpTo(probes.size()), [&](uint32_t query) {
+      return std::ranges::binary_search(touched, probes[query].front());
+    });
+    const bool is_chain = may_chain && near > kMostNearPerMember * clusters[cluster].size();
+    if (is_chain && !ClearlyFallShort(lacks, clusters[cluster], recall)) continue;
+    for (const uint32_t list : touched) {
+      limits[list] = std::max(limits[list], before[list] + lack);
+      highest = std::max(highest, limits[list]);
     }
   }
   return highest;
