@@ -43,7 +43,8 @@ order of steps. Four simpler forms broke a promise in a model, before any code w
 | A process holds its output's parent, and never looks by path | It reported a commit that a later mount hid | A try opens the folder by path. It waits if only the old one has the marker |
 | A try looks for the marker by path before it commits | A copy of the folder has the marker too, and a mount could come after the look | Before each move, of which the last is to tell the ending, the path must name the very folder that is held. Otherwise the next try holds the new one |
 | A file's job without records is superseded by any later turn in the footer | False in 3 of 1,500 seeds, whose committed file had been moved away | If it has proposed to commit, the footer must also name the job that it pinned. So a file's first job stays unknown |
-| `clean` deletes all records of a file's job that it gives up | A live job then ended as unknown, and its retry was a new job that replaced a later result | A job with an id keeps its ending until its own command hears it, or for a week. Under the verdict "commit" it is left to finish for that long |
+| `clean` deletes all records of a file's job that it gives up | A live job then ended as unknown, and its retry was a new job that replaced a later result | Under the verdict "commit", a job with an id is left to finish for a week. The next row has the rest |
+| Such a job keeps its ending until its own command hears it | A second retry, a retry that was killed, and a twin each started a new job | A job with an id that did not commit keeps its ending, whoever has heard it, for the retention period and at least a week. So a failed id is used up, as for a table |
 | A full footer is no answer | A job that was killed before 100 later ones could never end | It matters only under the verdict "commit" |
 | A witness is whoever did not find `jobs/<job>/` | A backup can have only the queue's copy of a plan | It lists the queue too |
 | A rehearsal only assembles the file | A disk that damaged it was found after "commit" | It also syncs it and reads it back |

@@ -33,6 +33,8 @@ using Files = std::vector<ObjectInfo>;
 // must not undo that.
 constexpr int64_t kLeastRecordAgeMs = int64_t{7} * 24 * 3600 * 1000;
 
+int64_t RecordAgeMs(const CleanRequest& request) { return std::max(request.retention_ms, kLeastRecordAgeMs); }
+
 constexpr std::string_view kProbeContent = "probe";  // As RequirePutIfAbsent writes it.
 
 struct JobFiles {
@@ -152,12 +154,19 @@ class Records {
     return oldest;
   }
 
+  // Those of a file's jobs that Finish deletes.
+  const Files& spent_records() const { return spent_records_; }
+
   // After the output is cleaned.
   void Finish() const {
     // A cluster's job stays in the queue until a leader has put it in the history.
     for (const std::string& job_id : retired_)
       is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
-    for (const Plan& plan : forgotten_) Dequeue(store_, plan, pool_);
+    for (const auto& [job_id, run_id] : forgotten_) {
+      if (const auto plan = ledger_.ReadPlan(job_id); plan && JobRunOf(*plan) != run_id) continue;
+      ledger_.Dequeue(job_id);
+      ledger_.Forget(job_id);
+    }
   }
 
  private:
@@ -216,28 +225,51 @@ class Records {
          AwaitsLog(store_, *plan)))
       return false;
     if (MayBeInMissingLog(*plan)) return false;
-    if (request_.dry_run) return given_up_.insert(JobRunOf(*plan)).second;
-    const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
-    const JobStatus status = Commit(store_, *plan, Cancelled(StatusOf(*plan)), options, pool_);
-    if (HasEnded(status)) ledger_.End(status);
-    if (!HasEnded(status) && ToError(status.failure()).kind() == ErrorKind::kUnavailable)
-      throw ToError(status.failure());
-    // Without its records, a retry with the job's id would be a new job, with a later turn.
-    if (!plan->spec().single_file() || (IsNamed(*plan) && !IsOlder(files.modified_ms, kLeastRecordAgeMs)))
-      return HasEnded(status);
-    // A file refers to no part, and remembers its job. So all of that can go, even without an ending.
-    given_up_.insert(JobRunOf(*plan));
-    forgotten_.push_back(std::move(*plan));
-    return true;
+    // A dry run supposes that only a job which has proposed to commit may resist.
+    const auto ending = !request_.dry_run ? Cancel(*plan)
+                        : WordOf(outcome) == ending::Word::kCommit
+                            ? std::nullopt
+                            : std::optional(Cancelled(StatusOf(*plan)).status());
+    // A file refers to no part, so all of its job can go, even without an ending. But a retry needs the
+    // records.
+    const bool goes =
+        plan->spec().single_file() && (!IsNamed(*plan) || !ledger_.ReadPlan(job_id) ||
+                                       (ToldOf(ending) != ending::Told::kUncommitted && HasExpired(files)));
+    if (goes) Forget(job_id, JobRunOf(*plan), files);
+    if (goes || request_.dry_run) given_up_.insert(JobRunOf(*plan));
+    return goes || request_.dry_run || ending;
   }
 
-  // Beside a file, no later job leaves records by which these could expire.
+  // Returns the job's ending, if it has one.
+  std::optional<JobStatus> Cancel(const Plan& plan) {
+    try {
+      const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
+      const JobStatus status = Commit(store_, plan, Cancelled(StatusOf(plan)), options, pool_);
+      if (HasEnded(status)) return ledger_.End(status);
+      if (ToError(status.failure()).kind() == ErrorKind::kUnavailable) throw ToError(status.failure());
+      return std::nullopt;
+    } catch (const Error&) {
+      // Its own process may have ended it meanwhile, and deleted the folders that were being written.
+      auto ending = ledger_.ReadEnding(plan);
+      if (!ending && ledger_.ReadPlan(plan.job_id())) throw;
+      return ending;
+    }
+  }
+
+  bool HasExpired(const JobFiles& files) { return IsOlder(files.modified_ms, RecordAgeMs(request_)); }
+
+  void Forget(const std::string& job_id, const std::string& run_id, const JobFiles& files) {
+    forgotten_[job_id] = run_id;
+    spent_records_.insert(spent_records_.end(), files.records.begin(), files.records.end());
+  }
+
+  // Beside a file, a later job may leave no records by which these could expire.
   void ForgetIfOld(const std::string& job_id, const JobFiles& files) {
-    if (IsWithin(url_, request_.out) || !IsOlder(files.modified_ms, kLeastRecordAgeMs)) return;
-    auto plan = ledger_.ReadEnding(job_id) ? ledger_.ReadPlan(job_id) : std::nullopt;
-    if (!plan) return;
-    plan->mutable_spec()->set_out(request_.out);
-    forgotten_.push_back(std::move(*plan));
+    if (IsWithin(url_, request_.out) || !HasExpired(files)) return;
+    const auto ending = ledger_.ReadEnding(job_id);
+    if (!ending) return;
+    const auto plan = ledger_.ReadPlan(job_id);
+    Forget(job_id, plan ? JobRunOf(*plan) : ending->run_id(), files);
   }
 
   // Of a plan that was to be stored here. Its id is taken, or it is long overdue.
@@ -246,7 +278,7 @@ class Records {
     const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
     if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
     return id_is_taken ||
-           IsOlder(marker.modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
+           IsOlder(marker.modified_ms, is_local() ? request_.retention_ms : RecordAgeMs(request_));
   }
 
   // Of a job that never reached the queue, and whose rows a later job has since replaced.
@@ -276,8 +308,9 @@ class Records {
   const Ledger ledger_;
   Pool& pool_;
   std::optional<int64_t> store_now_ms_;
-  std::set<std::string> given_up_;  // By run, where no stored ending may say so.
-  std::vector<Plan> forgotten_;
+  std::set<std::string> given_up_;                // By run, where no stored ending may say so.
+  std::map<std::string, std::string> forgotten_;  // The run of each job.
+  Files spent_records_;
   std::vector<std::string> retired_;
 };
 
@@ -500,9 +533,13 @@ delta::Cleaning CleanOnce(Store& unheld, const CleanRequest& request, Pool& stor
   std::ranges::move(working_files, std::back_inserter(cleaning.deleted));
   for (const Records& records : states) {
     if (!request.dry_run) records.Finish();
-    std::ranges::move(ExpireRecords(store, records.url(), std::max(request.retention_ms, kLeastRecordAgeMs),
-                                    request.dry_run),
-                      std::back_inserter(cleaning.deleted));
+    const Files& spent = records.spent_records();
+    std::ranges::copy(spent, std::back_inserter(cleaning.deleted));
+    // A dry run may find some of them again.
+    std::ranges::copy_if(ExpireRecords(store, records.url(), RecordAgeMs(request), request.dry_run),
+                         std::back_inserter(cleaning.deleted), [&](const ObjectInfo& file) {
+                           return std::ranges::count(spent, file.url, &ObjectInfo::url) == 0;
+                         });
   }
   return cleaning;
 }

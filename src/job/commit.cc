@@ -52,6 +52,13 @@ bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
   return stored && JobRunOf(*stored) != JobRunOf(plan);
 }
 
+// A file remembers only the jobs that wrote it. Without its records, the retry of any other would be a new
+// job, and replace a later result. So those stay until a clean-up finds them old.
+bool HoldsItsId(const Ledger& ledger, const Plan& plan) {
+  return IsNamed(plan) && ToldOf(ledger.ReadEnding(plan)) == ending::Told::kUncommitted &&
+         ledger.ReadPlan(plan.job_id());
+}
+
 }  // namespace
 
 std::optional<Error> FaultOf(const std::function<void()>& call, bool gives_up) {
@@ -219,7 +226,7 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   const bool keeps_records = OpenOutput(store, plan, store_pool)->KeepsRecords();
   if (keeps_records) FaultOf([&] { ledger.CopyIfEnded(plan); }, /*gives_up=*/true);
   ledger.Dequeue(plan.job_id());
-  if (!keeps_records) ledger.Forget(plan.job_id());
+  if (!keeps_records && !HoldsItsId(ledger, plan)) ledger.Forget(plan.job_id());
 }
 
 bool IsNamed(const Plan& plan) { return JobRunOf(plan) != plan.job_id(); }
@@ -240,13 +247,8 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
       // These records go with the output wherever it is copied.
       plan->mutable_spec()->set_out(next.spec().out());
       const auto ending = ledger.ReadEnding(*plan);
-      if (!ending && !IsForgotten(store, *plan)) return;
-      const JobStatus told = ending.value_or(JobStatus());
-      FreeRoom(store, *plan, store_pool, told);
-      // A clean-up may have ended it so, and then only these records tell its command and any retry.
-      const bool is_unheard = plan->spec().single_file() && IsNamed(*plan) &&
-                              (told.state() == JobStatus::CANCELLED || told.state() == JobStatus::SUPERSEDED);
-      if (!is_unheard) Dequeue(store, *plan, store_pool);
+      if (ending || IsForgotten(store, *plan))
+        DeleteLeftovers(store, *plan, store_pool, ending.value_or(JobStatus()));
     });
   }
 }

@@ -171,8 +171,8 @@ class FileOutput : public Output {
     if (!shared.empty() && store_.List(shared).empty()) store_.DeleteEmptyFolders(shared);
   }
 
-  // Without a cluster the records lie beside the file, where users expect to find nothing else, so they are
-  // deleted. That is safe because the file refers to no part, and a second outcome could not harm it.
+  // Without a cluster the records lie beside the file, where users expect nothing else, so only those stay
+  // that a retry needs. The file refers to no part, and a second outcome could not harm it.
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:

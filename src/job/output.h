@@ -69,7 +69,7 @@ class Output {
 
   // Of a job that has ended. Deletes those of its files that the rules let go.
   virtual void DeleteLeftovers(ending::Told told, const Failure& failure) const = 0;
-  // If not, the job's records are deleted when it ends, and its id may be used again.
+  // If not, the job's records are deleted when it ends, unless it has an id and did not commit.
   virtual bool KeepsRecords() const { return true; }
 };
 

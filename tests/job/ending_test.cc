@@ -341,6 +341,28 @@ TEST_F(EndingTest, TheIdOfAFileJobThatCleanHasGivenUpStaysTakenForAWeek) {
   EXPECT_TRUE(submit("job").is_new);
 }
 
+TEST_F(EndingTest, TheEndingOfAFileJobOutlastsALongRetentionAndCleanListsItsRecords) {
+  const std::string out = "/files/out.parquet";
+  Submission submission = SubmissionOf("job", out);
+  submission.state_url = LocalStateUrl(submission.spec);
+  ASSERT_TRUE(Admit(store, submission, pool)->is_new);
+  // The period counts from the ending, however long the job was idle before.
+  CleanAfter(31 * kDayMs, 30 * kDayMs, out);
+  EXPECT_THAT(CleanAfter(29 * kDayMs, 30 * kDayMs, out).deleted, IsEmpty());
+  EXPECT_EQ(Admit(store, submission, pool)->ending.value().state(), JobStatus::CANCELLED);
+
+  const auto urls = [](const std::vector<ObjectInfo>& files) {
+    std::multiset<std::string> all;
+    for (const ObjectInfo& file : files) all.insert(file.url);
+    return all;
+  };
+  const auto records = urls(store.List("/files"));
+  const CleanRequest dry_run{.out = out, .retention_ms = 30 * kDayMs, .now_ms = store.now_ms += 2 * kDayMs};
+  EXPECT_EQ(urls(Clean(store, dry_run, pool).deleted), records);
+  EXPECT_EQ(urls(CleanAfter(0, 30 * kDayMs, out).deleted), records);
+  EXPECT_THAT(store.List("/files"), IsEmpty());
+}
+
 TEST_F(EndingTest, AFileJobThatCleanHasGivenUpIsSupersededOnceALaterOneCommits) {
   const auto submit = [&](const std::string& job_id) {
     Submission submission = SubmissionOf(job_id, "/files/out.parquet");

@@ -104,6 +104,9 @@ TEST_F(LifecycleTest, AReusedIdIgnoresTheOutcomeAndEndingThatTheEarlierRunStores
   EXPECT_EQ(ledger.End(Decide(second, JobStatus::FAILED)).state(), JobStatus::FAILED);
   EXPECT_EQ(Decide(second, JobStatus::CANCELLED).state(), JobStatus::FAILED);
   DeleteLeftovers(store, second, pool, ledger.ReadEnding(second).value());
+  EXPECT_EQ(Submit("job").run_id(), second.run_id());
+  EXPECT_EQ(ledger.ReadEnding("job").value().state(), JobStatus::FAILED);
+  ledger.Forget("job");
   EXPECT_THAT(store.List(state_url), IsEmpty());
 }
 

@@ -1,11 +1,19 @@
 """A command is run again, or one that is nearly the same."""
 
+import math
 import signal
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from defects import A_LOG_ENTRY, A_PART, THE_OUTCOME, THE_VERDICT, Before, killed_at, paused_after
-from harness import CANCELLED, SUPERSEDED, USAGE
+from harness import CANCELLED, INPUT, SUPERSEDED, USAGE
 from oracle import read_rows
+
+
+def folders_beside(out):
+    """Those that hold a file."""
+    return {path.parent.name for path in out.parent.rglob("*") if path.is_file() and path != out}
 
 
 def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_tables, tmp_path):
@@ -91,12 +99,64 @@ def test_a_file_job_that_clean_gave_up_replaces_no_later_result(
     assert not list(out.parent.rglob("*.pq"))
     first.send_signal(signal.SIGKILL if is_killed else signal.SIGCONT)
     _, stderr = first.communicate(timeout=300)
-    if is_killed:
+    assert is_killed or first.returncode == code, stderr
+    for _ in range(2):
         nearjoin.run(*night, code=code)
-    else:
-        assert first.returncode == code, stderr
-        assert list(out.parent.iterdir()) == [out]
+    assert folders_beside(out) == {"night"}
     assert len(read_rows(out)) == 50
+
+
+@pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "killed at its ending"])
+def test_a_superseded_file_job_stays_so_however_often_it_is_retried(
+    nearjoin, small_tables, tmp_path, is_heard
+):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "-k"]
+    night = [*join, 2, "--job-id", "night"]
+    killed_at(nearjoin, A_PART, *night)
+    nearjoin.run(*join, 3)
+    if not is_heard:
+        killed_at(nearjoin, "*/night/ending.json", *night)
+    for _ in range(3):
+        nearjoin.run(*night, code=SUPERSEDED)
+    assert folders_beside(out) == {"night"}
+    assert len(read_rows(out)) == 150
+
+
+def test_two_commands_of_a_file_job_both_hear_that_clean_gave_it_up(nearjoin, small_tables, tmp_path):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "--patience", 1, "-k"]
+    night = [*join, 2, "--job-id", "night"]
+    commands = [paused_after(nearjoin, A_PART, *night) for _ in range(2)]
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    nearjoin.run(*join, 3)
+    for command in commands:
+        command.send_signal(signal.SIGCONT)
+        assert command.wait(300) == CANCELLED
+    nearjoin.run(*night, code=CANCELLED)
+    assert len(read_rows(out)) == 150
+
+
+def test_a_file_job_that_failed_replaces_no_later_result(nearjoin, tmp_path):
+    out, rows = tmp_path / "results/out.parquet", tmp_path / "rows.parquet"
+    join = ["join", "--queries", rows, "--base", rows, "--out", out, "-k"]
+    pq.write_table(pa.table({"id": [1, 2], "vector": [[1.0, 2.0], [math.nan, 1.0]]}), rows)
+    nearjoin.run(*join, 1, "--job-id", "night", code=INPUT)
+    pq.write_table(pa.table({"id": [1, 2], "vector": [[1.0, 2.0], [3.0, 1.0]]}), rows)
+    nearjoin.run(*join, 2)
+    assert "give a new --job-id" in nearjoin.run(*join, 1, "--job-id", "night", code=INPUT).stderr
+    assert len(read_rows(out)) == 4
+
+
+def test_a_file_job_may_end_while_clean_gives_it_up(nearjoin, small_tables, tmp_path):
+    out = tmp_path / "results/out.parquet"
+    job = paused_after(nearjoin, A_PART, "join", *small_tables, "--out", out)
+    clean = paused_after(nearjoin, "*/outcome.json", "clean", "--out", out, "--retention", "0s", "--delete")
+    for process, code in [(job, CANCELLED), (clean, 0)]:
+        process.send_signal(signal.SIGCONT)
+        _, stderr = process.communicate(timeout=300)
+        assert process.returncode == code, stderr
+    assert not folders_beside(out)
 
 
 def test_a_hundred_later_jobs_keep_no_unfinished_one_from_ending(nearjoin, small_tables, tmp_path):
@@ -109,6 +169,6 @@ def test_a_hundred_later_jobs_keep_no_unfinished_one_from_ending(nearjoin, small
     slow.send_signal(signal.SIGCONT)
     assert slow.wait(60) == SUPERSEDED
     nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
-    assert (list(out.parent.iterdir()), len(read_rows(out))) == ([out], 50)
+    assert (folders_beside(out), len(read_rows(out))) == ({"slow"}, 50)
     nearjoin.run(*join, 2)
     assert len(read_rows(out)) == 100
