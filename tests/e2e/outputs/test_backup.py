@@ -169,8 +169,10 @@ def test_a_restored_job_waits_for_its_log(nearjoin, own_cluster, is_cancelled):
     restore_all_but_the_log()
     for node in own_cluster.coordinators if is_cancelled else own_cluster.nodes:
         own_cluster.restart(node)
+    outcome = Path("state/jobs/night-2/outcome.json")
     if is_cancelled:
         nearjoin.start("cancel", *job)
+        wait_until(outcome.exists)
 
     def waits_for_the_log():
         status = nearjoin.json("status", *job)
@@ -178,7 +180,7 @@ def test_a_restored_job_waits_for_its_log(nearjoin, own_cluster, is_cancelled):
         return "lacks version 0" in (status.get("store_fault") or "")
 
     wait_until(waits_for_the_log)
-    assert Path("state/jobs/night-2/outcome.json").exists() == is_cancelled, "a cancel outlasts its leader"
+    assert outcome.exists() == is_cancelled, "a cancel outlasts its leader"
     restore_the_log()
     assert nearjoin.json("wait", *job)["version"] == 1
     assert DeltaTable("nights").to_pyarrow_table().num_rows == 2 * 50 * 20
