@@ -24,6 +24,7 @@ constexpr double kShareOfVisitor = 0.25;  // Of the cost of a query at home, unt
 constexpr double kLeastSeconds = 1e-4;    // Of a tile.
 constexpr double kTrustedWaits = 3;       // A queue's forecast counts up to so many times its age.
 constexpr double kTidySeconds = 1;
+constexpr size_t kTicketsPerTidy = 8192;  // With more, a holder tidies less often.
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 // Long tiles hardly gain from sharing a tile batch. Those that another holder could take sooner even lose.
@@ -440,7 +441,6 @@ Detached Holder::ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<cons
 void Holder::Tick() {
   const double now = context_.runtime.Now();
   for (auto& [stripe, loader] : loaders_) loader.Tick();
-  inbox_.Tick();
   idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
   const double lapsed_before = now - std::max(kClaimSeconds, claim_latency_.Late(0));
   std::erase_if(claimed_, [&](const auto& claim) { return claim.second.at < lapsed_before; });
@@ -451,9 +451,13 @@ void Holder::Tick() {
              (ticket.is_parked && context_.routes().Holds(context_.runtime.address(), ticket.stripe)));
   };
   std::erase_if(offers_, is_stale);
-  if (tidied_at_ == 0 || now - tidied_at_ >= kTidySeconds) {
+  size_t waiting = 0;
+  for (const Elevator::Line& line : elevator_.lines() | std::views::values) waiting += line.tickets.size();
+  const size_t periods = 1 + waiting / kTicketsPerTidy;
+  if (tidied_at_ == 0 || now - tidied_at_ >= kTidySeconds * static_cast<double>(periods)) {
     tidied_at_ = now;
     TurnAway(is_stale);
+    inbox_.Tidy();
   }
   ClaimMore();
 }

@@ -19,6 +19,20 @@ constexpr double kAbandonedSeconds = 60;  // For a tile batch's next piece.
 
 }  // namespace
 
+Inbox::Held::~Held() {
+  if (!totals) return;
+  totals->query_bytes -= query_bytes;
+  totals->other_bytes -= other_bytes;
+  totals->coming_bytes -= coming_bytes;
+}
+
+void Inbox::Held::CountIn(std::shared_ptr<Totals> all) {
+  totals = std::move(all);
+  totals->query_bytes += query_bytes;
+  totals->other_bytes += other_bytes;
+  totals->coming_bytes += coming_bytes = query_bytes;
+}
+
 std::shared_ptr<Inbox::Held> Inbox::Find(uint64_t tile_batch) const {
   const auto found = tile_batches_.find(tile_batch);
   return found == tile_batches_.end() ? nullptr : found->second.lock();
@@ -34,14 +48,9 @@ uint64_t Inbox::SegmentBytes() const {
 
 bool Inbox::HasRoomFor(uint64_t query_bytes, uint64_t other_bytes) const {
   const Layout& layout = context_.layout();
-  uint64_t coming = query_bytes;
-  for (const auto& weak : tile_batches_ | std::views::values) {
-    const std::shared_ptr<Held> tile_batch = weak.lock();
-    if (!tile_batch) continue;
-    query_bytes += tile_batch->query_bytes;
-    other_bytes += tile_batch->other_bytes;
-    coming += tile_batch->is_whole() ? 0 : tile_batch->query_bytes;
-  }
+  uint64_t coming = query_bytes + totals_->coming_bytes;
+  query_bytes += totals_->query_bytes;
+  other_bytes += totals_->other_bytes;
   const uint64_t room = SizeOf("inbox", 4096, layout.inbox_bytes());
   if (!layout.inbox_on_scratch()) return query_bytes + other_bytes <= room;
   // A segment stays as long as any of its tiles.
@@ -59,7 +68,8 @@ std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const TileBatchP
                                           bool takes_tile_batches) {
   const auto& [keys, packed] = std::tie(first.contents().tiles(), first.contents().packed());
   const uint64_t queries = packed.floors().merits_size();
-  auto tile_batch = std::make_shared<Held>(Held{.floors = std::make_shared<const Floors>(packed.floors())});
+  auto tile_batch = std::make_shared<Held>();
+  tile_batch->floors = std::make_shared<const Floors>(packed.floors());
   uint64_t visits = 0;
   for (const TileKey& key : keys.keys()) {
     tile_batch->tickets.emplace_back(owner, keys.task(), key).is_parked = true;
@@ -75,6 +85,7 @@ std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const TileBatchP
     TellOwners(context_.peers, &PeerMessage::mutable_decline, tile_batch->tickets);
     return nullptr;
   }
+  tile_batch->CountIn(totals_);
   for (int place = 0; const Ticket& ticket : tile_batch->tickets) {
     QuerySubset subset = UnpackSubset(packed.subsets(place++));
     tiles_[ticket] = {tile_batch, std::make_shared<const QuerySubset>(subset.Members(queries), false,
@@ -126,6 +137,7 @@ void Inbox::Append(Held& tile_batch, const Batch& rows) {
     tile->second.stretches.push_back(stretch);
     if (context_.layout().inbox_on_scratch()) unwritten_.push_back(stretch);
   }
+  if (tile_batch.is_whole()) totals_->coming_bytes -= std::exchange(tile_batch.coming_bytes, 0);
   Flush();
   if (tile_batch.is_whole()) Announce(tile_batch.tickets);
 }
@@ -218,7 +230,7 @@ void Inbox::NoteFailure(const Error& error) {
   if (!std::exchange(has_failed_, true)) spdlog::warn("this worker parks no more tiles: {}", error.what());
 }
 
-void Inbox::Tick() {
+void Inbox::Tidy() {
   const auto is_gone = [](const auto& weak) { return weak.expired(); };
   std::erase_if(segments_, is_gone);
   std::erase_if(unwritten_, is_gone);

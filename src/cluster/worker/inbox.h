@@ -39,7 +39,7 @@ class Inbox {
   void Drop(const Ticket& ticket) { tiles_.erase(ticket); }
   // It then takes no more tile batches.
   void NoteFailure(const Error& error);
-  void Tick();
+  void Tidy();
 
  private:
   // A tile's queries in one piece.
@@ -54,7 +54,17 @@ class Inbox {
     uint32_t count = 0;
   };
 
+  // Of all that is held.
+  struct Totals {
+    uint64_t query_bytes = 0;
+    uint64_t other_bytes = 0;
+    uint64_t coming_bytes = 0;  // The queries of those that are not yet whole.
+  };
+
   struct Held {
+    ~Held();
+    // For as long as it lives.
+    void CountIn(std::shared_ptr<Totals> all);
     bool is_whole() const { return std::cmp_equal(arrived, floors->merits_size()); }
 
     std::vector<Ticket> tickets;
@@ -62,7 +72,9 @@ class Inbox {
     uint32_t arrived = 0;  // Of its queries.
     uint64_t query_bytes = 0;
     uint64_t other_bytes = 0;
+    uint64_t coming_bytes = 0;
     double heard_at = 0;
+    std::shared_ptr<Totals> totals;
   };
 
   struct Tile {
@@ -86,6 +98,7 @@ class Inbox {
 
   JobContext& context_;
   OnParked on_parked_;
+  const std::shared_ptr<Totals> totals_ = std::make_shared<Totals>();
   std::map<Ticket, Tile> tiles_;
   std::map<uint64_t, std::weak_ptr<Held>> tile_batches_;
   std::vector<std::weak_ptr<Stretch>> unwritten_;
