@@ -86,6 +86,8 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
   if (!copies_ || now < relieved_at_ + job_.roster.HeartbeatSeconds()) return;
   relieved_at_ = now;
   StripeCopies::Backlogs backlogs{.awaits_store = is_store_busy};
+  const std::optional<uint32_t> reading = FindStep(job_.plan, Step::READ_BASE);
+  backlogs.readers_lack_rows = reading && StripesAreGathered(job_.plan) && board.LacksProducts(*reading);
   for (const uint32_t step : board.active()) {
     backlogs.awaits_store |= StepAt(job_.plan, step).kind() == Step::READ_BASE;
     if (StepAt(job_.plan, step).has_pass()) backlogs.blocks_to_come = board.LeasesOf(step).FreshPerLeased();

@@ -327,7 +327,8 @@ const Address* StripeCopies::AddCopy(uint32_t index, double end, Terms& terms, d
     Copy& copy = copies_[index].at(worker);
     copy.is_relief = true;
     // Giving the stripe would put its holders even further behind.
-    std::erase_if(copy.sources, [&](const Address& source) { return held_.contains(source); });
+    if (terms.spares_holders)
+      std::erase_if(copy.sources, [&](const Address& source) { return held_.contains(source); });
     return &worker;
   }
   return nullptr;
@@ -474,7 +475,8 @@ std::vector<uint32_t> StripeCopies::Relieve(const Backlogs& backlogs, double now
   Terms terms{
       .cost = relief_seconds_,
       .most_copies = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker()),
-      .is_relief = true};
+      .is_relief = true,
+      .spares_holders = !backlogs.readers_lack_rows};
   for (const auto& [worker, held] : held_) {
     bool loads = false;
     for (const uint32_t index : held) {

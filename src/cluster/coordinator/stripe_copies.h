@@ -55,8 +55,9 @@ class StripeCopies {
       bool lacks_cpu = false;  // That has lasted.
     };
     std::map<Address, OfWorker> workers;
-    double blocks_to_come = 0;  // For each that is open.
-    bool awaits_store = false;  // No load is late meanwhile.
+    double blocks_to_come = 0;       // For each that is open.
+    bool awaits_store = false;       // No load is late meanwhile.
+    bool readers_lack_rows = false;  // To gather a stripe, chunks would have to be read again.
   };
   // Applies the rule to the work that is really left. Returns the stripes that got copies.
   std::vector<uint32_t> Relieve(const Backlogs& backlogs, double now);
@@ -93,7 +94,8 @@ class StripeCopies {
     double least_gain = 0;
     std::set<std::pair<double, Address>> takers;  // By when each is free. Each loads one copy at a time.
     int64_t most_copies = INT64_MAX;
-    bool is_relief = false;  // Otherwise the work is only predicted, and no other copy gives way.
+    bool is_relief = false;       // Otherwise the work is only predicted, and no other copy gives way.
+    bool spares_holders = false;  // The rows do not come from them.
   };
 
   bool IsReady(uint32_t index) const;

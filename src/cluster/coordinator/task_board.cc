@@ -131,6 +131,13 @@ const Address* TaskBoard::KeeperOf(TaskId task) const {
   return keepers == keepers_.end() || keepers->second.empty() ? nullptr : &keepers->second.front();
 }
 
+bool TaskBoard::LacksProducts(uint32_t step) const {
+  const auto suspects = perhaps_lost_.find(step);
+  return suspects != perhaps_lost_.end() && std::ranges::any_of(suspects->second, [&](uint32_t index) {
+           return KeeperOf({step, index}) == nullptr && !leases_[step].IsOpen(index);
+         });
+}
+
 std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& receipt, double now) {
   const TaskId task = TaskId::Of(receipt.task());
   const bool is_first = receipts_.try_emplace(task, receipt).second;

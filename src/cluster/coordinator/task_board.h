@@ -54,6 +54,8 @@ class TaskBoard {
   std::set<Address> Laggards(const std::set<Address>& crew) const;
   // Null if nobody has it in memory.
   const Address* KeeperOf(TaskId task) const;
+  // Whether some task of the step would have to run again if all its products were wanted.
+  bool LacksProducts(uint32_t step) const;
   // The tasks whose keepers have changed since the last call.
   std::set<TaskId> TakeMoved() { return std::exchange(moved_, {}); }
 

@@ -297,6 +297,20 @@ TEST_F(EightHolders, OneThatIsThroughBeforeACopyWouldBeGetsNoneThoughAllOthersAr
   for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
 }
 
+TEST_F(EightHolders, TheOneThatIsBehindGivesItsStripeItselfIfTheReadersLackItsRows) {
+  FinishLoads(placement_, 0);
+  seconds_["w3"] = 16;
+  Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  backlogs.readers_lack_rows = true;
+  ASSERT_THAT(Relieve(placement_, backlogs, 110), testing::SizeIs(1));
+  Orders orders;
+  for (const Address& worker : workers_) placement_.FillOrders(worker, orders);
+  std::vector<Address> sources;
+  for (const auto& holding : orders.holdings())
+    std::ranges::copy(holding.sources(), std::back_inserter(sources));
+  EXPECT_THAT(sources, ElementsAre("w3"));
+}
+
 TEST_F(EightHolders, AShortQueueCountsForAllTheBlocksToComeButOnlyIdleWorkersHaveTimeForThose) {
   FinishLoads(placement_, 0);
   seconds_ = Alike(workers_, 0.1);
