@@ -108,7 +108,9 @@ std::optional<ObjectInfo> GuardedStore::Stat(const std::string& url) {
 }
 
 std::optional<std::string> GuardedStore::Get(const std::string& url) {
-  return GuardRead(url, [&] { return store_.Get(url); });
+  auto bytes = GuardRead(url, [&] { return store_.Get(url); });
+  if (bytes) ++working_files_;
+  return bytes;
 }
 
 void GuardedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
@@ -125,6 +127,7 @@ void GuardedStore::Put(const std::string& url, std::string_view bytes) {
 
 void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
   Guard(url, [&] { return store_.PutUnsynced(url, bytes), true; });
+  ++working_files_;
 }
 
 void GuardedStore::PutOnce(const std::string& url, std::string_view bytes) {

@@ -4,6 +4,7 @@
 // call under the state folder counts only if that has the expected identity before and after it.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -39,6 +40,8 @@ class GuardedStore final : public Store {
     return work();
   }
   Store& unguarded() { return store_; }
+  // How many files Get has found and PutUnsynced has written.
+  uint64_t working_files() const { return working_files_; }
 
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
@@ -78,6 +81,7 @@ class GuardedStore final : public Store {
   const Role role_;
   mutable std::mutex mutex_;
   std::optional<std::string> identity_;
+  std::atomic<uint64_t> working_files_ = 0;
 };
 
 }  // namespace nearjoin

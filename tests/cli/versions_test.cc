@@ -69,7 +69,7 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"Plan 9", 0x66bd4553},
       {"Progress 9", 0xcebcb12},
       {"Leadership 9", 0x22357b93},
-      {"messages 9", 0x2a7cb225},
+      {"messages 9", 0x8077bc02},
       {"Outcome 4", 0x1f451346},
       {"Ending 4", 0xfc211ad3},
       {"Verdict 2", 0xcd27302f},

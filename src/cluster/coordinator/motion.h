@@ -19,12 +19,14 @@ class Motion {
     if (seconds >= 0 && seconds < kPingSeconds) return;
     const double computed = (clocks.computing() - before.clocks.computing()) * says.threads();
     const bool computes = computed > kIdleCores * seconds || !says.cores().complaint().empty();
-    if (says.trouble().empty() && (computes || says.store().calls() > before.calls)) moved_at_ = now;
+    const uint64_t calls = says.store().calls() + says.store().working_files();
+    if (says.trouble().empty() && (computes || calls > before.calls)) moved_at_ = now;
     if (clocks.store() > before.clocks.store()) waited_at_ = now;
-    before = {clocks, says.store().calls()};
+    before = {clocks, calls};
   }
 
-  // Some worker that is in no trouble has lately computed, or ended a call to the store.
+  // Some worker that is in no trouble has lately computed, ended a call to the store, or moved a working
+  // file.
   bool IsMoving(double now) const { return now - moved_at_ < kTroubleSeconds; }
   bool AwaitsStore(double now) const { return now - waited_at_ < kTroubleSeconds; }
 

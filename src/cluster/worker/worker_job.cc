@@ -307,7 +307,10 @@ void WorkerJob::Describe(Heartbeat& heartbeat) const {
   UsesStripes() ? heartbeat.set_stripes_name(context_.plan().stripes_name()) : kept_.Describe(heartbeat);
   *heartbeat.mutable_counters() = context_.counters;
   heartbeat.mutable_counters()->set_bytes_shipped(context_.peers.bytes_shipped());
-  if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
+  if (context_.store_gate.is_open()) {
+    *heartbeat.mutable_store() = context_.store_gate.Describe();
+    heartbeat.mutable_store()->set_working_files(context_.store->working_files());
+  }
   heartbeat.set_is_swamped(context_.calls.is_swamped());
   scratch_watch_.Describe(heartbeat);
   core_watch_.Describe(heartbeat);

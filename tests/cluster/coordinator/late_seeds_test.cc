@@ -23,6 +23,12 @@ TEST_F(LateSeeds, AHungMountIsNoticedAlthoughOthersFinishTheWorkersTasks) {
   EXPECT_EQ(RunSeed(264, nullptr, Hazard::kStoreHangs).failure, "");
 }
 
+TEST_F(LateSeeds, ATaskThatDepositsOnASlowStoreKeepsItsWorkers) {
+  const Verdict verdict = RunSeed(11737);
+  EXPECT_EQ(verdict.failure, "");
+  EXPECT_THAT(verdict.endings, testing::Contains("deposited answers"));
+}
+
 // Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeBroadcastLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunPinnedSeed(29256, 0x25e41ecd16a98cea).failure,
