@@ -141,6 +141,22 @@ This is a NumPy **model** of the generator's clusters with the tiles' prices, be
 Weights gain little more. They would make the early deal wait for the queries, and work here only because our hot clusters also draw more queries.
 Workers that share one machine's cores hide any imbalance, so the gain has not been timed. Where a worker has under eight stripes, each is several runs from far apart, and they are placed as before.
 
+## Groups of 1,200 hurt searches without floors
+
+On AVX2, EXACT was 8% slower than 0.3.0 on `tallyway256`, and as much on a small text-like job. Their profiles showed visits where 0.3.0 had climbed.
+Looser groups had tipped one block of four to visits, which took a third longer. In the small job they had mixed the hot clusters' queries with others.
+
+Queries without floors now get groups of 800 again. That alone mended `tallyway256`, but left the small job just short of the margin for parting a search.
+So a group that the estimate finds three times cheaper now takes the staircase, whatever the others do. These are core-seconds on a loaded Xeon held to AVX2, in one run of all three at once on the same cores:
+
+| | 0.3.0 | Before | Now |
+|---|---|---|---|
+| `tallyway256` | 55.3 | 60.6 | 51.8 |
+| Text-like, 5k x 100k | 1.53 | 1.75 | 1.52 |
+| `phrases`, 20k x 500k | 47.4 | 45.5 | 45.1 |
+
+A smaller margin would not do: the staircase's cost over the visits' was estimated at 0.89 in that block and 0.93 on `phrases`, but measured at about 0.75 and 1.1.
+
 ## What is left, in order
 
 1. **Clear a hot block by one line before shipping it.** It should save about 25 core-hours of shipping, but owners must then hear of each stripe's extent.

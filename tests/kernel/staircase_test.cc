@@ -253,5 +253,32 @@ TEST(Staircase, IsChosenForClustersAndNotForNoise) {
   ForceTarget(SupportedTargets().front());
 }
 
+TEST(Staircase, IsChosenForATightTenthAmongNoise) {
+  constexpr uint32_t kDims = 64;
+  constexpr size_t kQueries = 12000;
+  std::mt19937_64 random(1);
+  std::normal_distribution<double> normal;
+  const auto draw = [&](size_t rows, size_t tight_every) {
+    std::vector<double> values(rows * kDims);
+    for (size_t i = 0; i < values.size(); ++i)
+      values[i] = i / kDims % tight_every == 0 ? 1 + 0.1 * normal(random) : normal(random);
+    return Table(values, kDims, false);
+  };
+  const Table base = draw(100000, 100);
+  const Table queries = draw(kQueries, 10);
+  Pool pool;
+  for (const auto& target : SupportedTargets()) {
+    if (target == "amx") continue;  // There, noise takes it too.
+    ForceTarget(target);
+    const kernel::PreparedShard shard(InputFor(base, Metric::kCosine), pool);
+    kernel::HitTable table(kQueries, 5, kernel::Filling::kDense, /*capped=*/false, pool);
+    const size_t taken = kernel::FindBest(shard, {queries.matrix(), 5}, table.room(), pool).by_staircase;
+    // Some of the tight queries share their groups with noise.
+    EXPECT_GT(taken, 0) << target;
+    EXPECT_LE(taken, kQueries / 10) << target;
+  }
+  ForceTarget(SupportedTargets().front());
+}
+
 }  // namespace
 }  // namespace nearjoin::cases

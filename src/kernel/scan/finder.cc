@@ -47,9 +47,10 @@ bool AreFloorsThresholds(const Search& search) {
          (search.floors.size() > 1 && std::ranges::min(search.floors) == std::ranges::max(search.floors));
 }
 
+bool HasFloorsFromRows(const Search& search) { return HasFloors(search) && !AreFloorsThresholds(search); }
+
 bool MayGroup(const PreparedShard& shard, const Search& search) {
-  const size_t fewest_rows =
-      HasFloors(search) && !AreFloorsThresholds(search) ? kFewestGroupedRowsWithFloors : kFewestGroupedRows;
+  const size_t fewest_rows = HasFloorsFromRows(search) ? kFewestGroupedRowsWithFloors : kFewestGroupedRows;
   return search.probes.offsets.empty() && !shard.space.prefixes().empty() &&
          !shard.cell_map.cells().empty() &&
          (shard.force_staircase ||
@@ -134,7 +135,8 @@ class Finder {
       (plain ? members : others).push_back(query);
     }
     if (!members.empty()) {
-      Staircase staircase(queries_, memo_.GroupsOf(members, shard_.space, pool_), top_k_, pool_);
+      const uint32_t size = HasFloorsFromRows(search_) ? kFarGroupQueries : kNearGroupQueries;
+      Staircase staircase(queries_, memo_.GroupsOf(members, size, shard_.space, pool_), top_k_, pool_);
       staircase.SuggestHomes(homes_);
       ChooseHomes();
       VisitHomes();

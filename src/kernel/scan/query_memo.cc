@@ -17,11 +17,12 @@ QueryPoints& QueryMemo::PointsOf(const Matrix& queries, const PreparedShard& sha
   return points;
 }
 
-const QueryGroups& QueryMemo::GroupsOf(const std::vector<uint32_t>& members, const Space& space, Pool& pool) {
+const QueryGroups& QueryMemo::GroupsOf(const std::vector<uint32_t>& members, uint32_t size,
+                                       const Space& space, Pool& pool) {
   if (groups_ && members == members_) return *groups_;
   groups_.reset();
   members_ = members;
-  return groups_.emplace(points_.value(), members_, space, pool);
+  return groups_.emplace(points_.value(), members_, size, space, pool);
 }
 
 }  // namespace nearjoin::kernel

@@ -15,8 +15,9 @@ class QueryMemo {
   // As QueryPoints takes them.
   QueryPoints& PointsOf(const Matrix& queries, const PreparedShard& shard, bool encode, bool rough,
                         Pool& pool);
-  // Of the latest points.
-  const QueryGroups& GroupsOf(const std::vector<uint32_t>& members, const Space& space, Pool& pool);
+  // Of the latest points. The members keep any groups that they have, whatever the `size`.
+  const QueryGroups& GroupsOf(const std::vector<uint32_t>& members, uint32_t size, const Space& space,
+                              Pool& pool);
 
  private:
   std::shared_ptr<const Space> space_;  // Null unless other shards may use the points.

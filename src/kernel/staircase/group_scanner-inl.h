@@ -25,6 +25,9 @@ inline constexpr size_t kBatchPackedRows = 8192;
 
 // What all cells would cost a group, in the unit of VisitCost.
 struct GroupCost {
+  // Whether the staircase wins by more than a small sample can mislead.
+  bool HasClearGain() const { return 3 * staircase < scanner; }
+
   float staircase;
   float scanner;
 };
@@ -57,7 +60,6 @@ class GroupScanner {
   GroupCost Estimate(uint32_t number) {
     constexpr size_t kMostSampledCells = 16;
     constexpr size_t kSampledQueries = 6;
-    constexpr float kClearGain = 3;
     const QueryGroup& group = groups_.groups[number];
     uint32_t sampled[kSampledQueries];
     for (size_t i = 0; i < kSampledQueries; ++i)
@@ -91,11 +93,11 @@ class GroupScanner {
     // says nothing if it is a home, which the steps leave out.
     if (std::ranges::min(homes_.Span(0, group.size)) == kNoHome) {
       add(staircase_.NearestCell(number));
-      if (kClearGain * cost < scanner_cost) return of_all(1);
+      if (of_all(1).HasClearGain()) return of_all(1);
       cost = scanner_cost = 0;
     }
     size_t met = 0;
-    for (; met < count && (met < DivideUp(count, 4) || kClearGain * cost >= scanner_cost); ++met) {
+    for (; met < count && (met < DivideUp(count, 4) || !of_all(met).HasClearGain()); ++met) {
       const size_t i = met * 53 % count;  // The first few lie far apart.
       add((i * cells + Hash(number, i) % cells) / count);
     }

@@ -111,12 +111,12 @@ HWY_EXPORT(RoundGroup);
 
 namespace {
 
-constexpr uint32_t kGroupQueries = 1200;
 constexpr uint32_t kSampleQueriesPerGroup = 48;
 
-Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
+Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, uint32_t size,
+                         Pool& pool) {
   const Matrix points{queries.points.data(), queries.size(), static_cast<uint32_t>(queries.stride)};
-  const uint32_t wanted = DivideUp(members.size(), SizeOf("group", 8, kGroupQueries));
+  const uint32_t wanted = DivideUp(members.size(), SizeOf("group", 8, size));
   const Sample sample = Vectors({&points, 1}).Draw(wanted * kSampleQueriesPerGroup);
   const CentroidTree tree = CentroidTree::Train(sample.matrix, wanted, /*normalize=*/false, /*seed=*/0, pool);
   std::vector<uint32_t> leaf_of_query(queries.size());
@@ -142,13 +142,13 @@ std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims, bool by_matrix
 
 }  // namespace
 
-QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space,
-                         Pool& pool)
+QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, uint32_t size,
+                         const Space& space, Pool& pool)
     : stride(space.stride()),
       code_stride(OddLines(space.vnni() ? stride : 2 * stride)),
       by_matrix(space.vnni() && UsesAmx() && queries.stored.dims >= MatrixTile::kDepth),
       rungs(RungsFor(space, queries.stored.dims, by_matrix)) {
-  Ragged<uint32_t> clusters = Cluster(queries, members, pool);
+  Ragged<uint32_t> clusters = Cluster(queries, members, size, pool);
   std::vector<std::span<const uint32_t>> runs(clusters.size());
   ShareOut(
       runs.size(), pool, [&] { return Array<float>(stride); },
@@ -189,7 +189,7 @@ QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> m
 }
 
 uint64_t QueryGroups::MostGroups(uint64_t queries) {
-  return queries / kGroupQueries + queries / kMostGroupQueries + 2;
+  return queries / kNearGroupQueries + queries / kMostGroupQueries + 2;
 }
 
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {

@@ -15,6 +15,9 @@
 
 namespace nearjoin::kernel {
 
+// Usual sizes. Small groups are tighter, which near rows repay. Large ones share the reading of far rows.
+inline constexpr uint32_t kNearGroupQueries = 800;
+inline constexpr uint32_t kFarGroupQueries = 1200;
 inline constexpr uint32_t kMostGroupQueries = 2048;
 inline constexpr size_t kMostRungs = 6;
 
@@ -37,8 +40,9 @@ struct QueryGroup {
 };
 
 struct QueryGroups {
-  // Groups the `members`, which are all of kind kFiltered.
-  QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space, Pool& pool);
+  // Groups the `members`, which are all of kind kFiltered, into about `size` each.
+  QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, uint32_t size,
+              const Space& space, Pool& pool);
 
   static uint64_t MostGroups(uint64_t queries);
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);

@@ -41,23 +41,28 @@ size_t FindNearCells(const PreparedShard& shard, const QueryGroup& group, const 
   return std::ranges::find_if(near, is_far) - near.begin();
 }
 
-// Which groups take the staircase. They all go one way unless parting them is clearly quicker, since the
-// samples are small and each way reads the whole shard.
+// Which groups take the staircase. The samples are small and each way reads the whole shard, so all go one
+// way unless parting them is clearly quicker, for the whole search or for the groups that leave.
 std::vector<bool> Choose(const PreparedShard& shard, const std::vector<GroupCost>& costs) {
   constexpr float kCostToReadByte = 30;
   constexpr float kCaution = 1.15F;
   float by_staircase = 0;
   float by_scanner = 0;
-  float parted = kCostToReadByte * static_cast<float>(shard.packed.codes.size());
+  const float reading = kCostToReadByte * static_cast<float>(shard.packed.codes.size());
+  float parted = reading;
+  float clear_gains = 0;
   std::vector<bool> pays;
   for (const GroupCost& cost : costs) {
     by_staircase += kCaution * cost.staircase;
     by_scanner += cost.scanner;
     parted += kCaution * std::min(kCaution * cost.staircase, cost.scanner);
+    if (cost.HasClearGain()) clear_gains += cost.scanner - kCaution * cost.staircase;
     pays.push_back(kCaution * cost.staircase < cost.scanner);
   }
   if (shard.force_staircase || std::min(by_staircase, by_scanner) <= parted) {
-    pays.assign(pays.size(), shard.force_staircase || by_staircase < by_scanner);
+    const bool all = shard.force_staircase || by_staircase < by_scanner;
+    for (size_t i = 0; i < costs.size(); ++i)
+      pays[i] = all || (clear_gains > reading && costs[i].HasClearGain());
   }
   for (auto&& of_group : pays) of_group = Pays("staircase", of_group);
   return pays;
