@@ -24,6 +24,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [What limits scanns, and what follows for us](scanns.md) (the prior art, a hashing join on Spark)
 - [Baseline](baseline.md) (the first version that did the whole job)
 - [Making the peers hard to beat](peers.md) (how Faiss and others were tuned, and the races against them)
+- [The races for 0.4.0](races-for-0.4.md) (against the peers, also on 768 dims, and against 0.3.0 and the first version)
 
 ## The exact kernel
 

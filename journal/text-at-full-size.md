@@ -84,7 +84,7 @@ A home has a smaller share of the neighbours among 3,600 stripes than among 24, 
 
 ## Against 0.3.0
 
-`5f79d8c` and `ba679d99` ran in turn, three times each, on an EPYC that ran only these joins, seven at a time. [The manual](../docs/performance.md#real-and-generated-data) has the large ones, whose targets of 1.25x and 1.5x are **missed**.
+`5f79d8c` and `ba679d99` ran in turn, three times each, on an EPYC that ran only these joins, seven at a time. [The manual](races-for-0.4.md#earlier-figures-which-the-slice-did-not-repeat) has the large ones, whose targets of 1.25x and 1.5x are **missed**.
 Only one is met: text in one process takes 1.58x less than the old program with `--lists 430`, 342 core-seconds against 542 (495 to 550), at a recall of 0.958 against 0.963.
 The real sets' figures pool two seeds. The recalls are from the same commits on the Xeon, since my check failed on the other machine, so `patches` and the sets below have none.
 The slice's recall fell by 0.008 and its pairs by 9%, so a few percent of its gain come from that. The other recalls did not fall by over 0.001.
