@@ -160,8 +160,16 @@ class Records {
   // After the output is cleaned.
   void Finish() const {
     // A cluster's job stays in the queue until a leader has put it in the history.
-    for (const std::string& job_id : retired_)
-      is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
+    for (const std::string& job_id : retired_) {
+      if (!unplanned_.contains(job_id)) {
+        is_local() ? ledger_.Retire(job_id) : ledger_.DeleteWorkingFiles(job_id);
+      } else if (!ledger_.ReadPlan(job_id)) {
+        // The id is free for a new job, so only what was listed goes.
+        for (const ObjectInfo& file : unplanned_.at(job_id)) store_.Delete(file.url);
+        ledger_.Dequeue(job_id);
+        store_.DeleteEmptyFolders(std::format("{}/jobs/{}", url_, job_id));
+      }
+    }
     for (const auto& [job_id, run_id] : forgotten_) {
       if (const auto plan = ledger_.ReadPlan(job_id); plan && JobRunOf(*plan) != run_id) continue;
       ledger_.Dequeue(job_id);
@@ -214,14 +222,21 @@ class Records {
   bool GivesUp(const std::string& job_id, const JobFiles& files) {
     if (!request_.may_write || ledger_.ReadEnding(job_id)) return false;
     auto plan = ledger_.ReadPlan(job_id);
-    if (!plan) return !files.working.empty() && IsOlder(files.modified_ms, request_.retention_ms);
+    if (!plan) {
+      if (files.working.empty() || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
+      unplanned_[job_id] = files.working;
+      return true;
+    }
     // These records lie in the output, and go with it wherever it is copied.
     plan->mutable_spec()->set_out(request_.out);
     std::optional<Outcome> outcome;
     FaultOf([&] { outcome = ledger_.ReadOutcome(*plan); });
+    // The plan may be newer than the listing.
+    const auto stored = store_.Stat(JobFile(url_, job_id, kPlanName));
+    const int64_t modified_ms = std::max(files.modified_ms, stored.value_or(ObjectInfo()).modified_ms);
     // Without its marker or its log, the job may have ended long ago.
     if (WordOf(outcome) != ending::Word::kAbort &&
-        (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms) ||
+        (!SeesOutput(store_, *plan) || !IsOlder(modified_ms, request_.retention_ms) ||
          AwaitsLog(store_, *plan)))
       return false;
     if (MayBeInMissingLog(*plan)) return false;
@@ -310,6 +325,7 @@ class Records {
   std::optional<int64_t> store_now_ms_;
   std::set<std::string> given_up_;                // By run, where no stored ending may say so.
   std::map<std::string, std::string> forgotten_;  // The run of each job.
+  std::map<std::string, Files> unplanned_;        // The working files of each id without a plan.
   Files spent_records_;
   std::vector<std::string> retired_;
 };
