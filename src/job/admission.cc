@@ -181,11 +181,18 @@ Admission TakeId(Store& store, const Plan& blank, const JobStatus& ending) {
               std::format("the plan of job {} is stored, yet not found", blank.job_id()));
 }
 
-// The next try begins by deleting such a plan.
-void RequireNotForgotten(Store& store, const Plan& plan) {
-  if (!IsForgotten(store, plan)) return;
+// The job that the output names with the request's id, unless the plan that was found under that id counts.
+std::optional<Admission> FindInOutput(Store& store, const Plan& request, const Plan* found,
+                                      Pool& store_pool) {
+  if (found != nullptr) {
+    if (!IsForgotten(store, *found, store_pool)) return std::nullopt;
+    FinishEndedJobs(store, request, store_pool);
+  }
+  if (auto ending = OpenOutput(store, request, store_pool)->FindEarlierRun())
+    return Admission{.plan = request, .ending = std::move(ending)};
+  if (found == nullptr) return std::nullopt;
   throw Error(ErrorKind::kUnavailable,
-              std::format("an ended run of job {} has left its plan", plan.job_id()));
+              std::format("an ended run of job {} has left its plan", request.job_id()));
 }
 
 // For a draft whose plan is not stored. A store that has turned it down may also keep the marker.
@@ -319,16 +326,16 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   const bool named = !submission.job_id.empty();
   FinishEndedJobs(store, plan, store_pool);
   if (named) {
-    if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
-      RequireNotForgotten(store, earlier->plan);
+    auto earlier = Readmit(store, plan.state_url(), plan.job_id());
+    if (auto committed = FindInOutput(store, plan, earlier ? &earlier->plan : nullptr, store_pool))
+      return committed;
+    if (earlier) {
       RequireSameJob(earlier->plan, plan.spec());
       if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
       return earlier;
     }
-    if (auto ending = OpenOutput(store, plan, store_pool)->FindEarlierRun())
-      return Admission{.plan = std::move(plan), .ending = std::move(ending)};
   }
   RequireOutsideState(plan);
   if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
@@ -344,7 +351,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   RequireOutsideInputs(store, plan, inputs, store_pool);
   turn.output().FitResult(plan);
   for (const Plan& earlier : interrupted) {
-    if (!IsInterruptedTwin(store, earlier, plan)) continue;
+    if (!IsInterruptedTwin(store, earlier, plan) || IsForgotten(store, earlier, store_pool)) continue;
     // It goes on unless another job has written the output since. With a shorter log, it waits for the rest.
     const bool is_file = plan.spec().single_file();
     const bool is_table = !is_file && !plan.spec().has_iceberg();
@@ -395,7 +402,7 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   }
   const bool is_new = accepted.run_id() == draft.run_id();
   if (!is_new) DeleteDraft(store, draft);
-  RequireNotForgotten(store, accepted);
+  if (auto committed = FindInOutput(store, draft, &accepted, store_pool)) return std::move(*committed);
   if (is_new) return {.plan = std::move(accepted), .is_new = true};
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};

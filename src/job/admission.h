@@ -5,6 +5,9 @@
 //
 // - The plan is stored by put-if-absent, so one id is one job however many tries race. The others get that
 //   job, or a refusal if their options differ.
+// - A file's job without a cluster deletes its plan once the footer names it, so one of the two always holds
+//   its id. The footer outranks the plan. It is read after each plan that is found or stored, and again for
+//   the write that replaces it. If it names another run of that id, the plan is no job, and is deleted.
 // - The marker comes before the plan, so later jobs see the turn of each accepted one, and `clean` spares it.
 // - A write that failed may still land. So a refusal or a cancel that could race with a draft first takes the
 //   id, with a job that has ended. See Forestall.

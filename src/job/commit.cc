@@ -52,11 +52,19 @@ bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
   return stored && JobRunOf(*stored) != JobRunOf(plan);
 }
 
+// A file that cannot be read says nothing here, since no run is published without reading it.
+bool HasOtherRun(Store& store, const Plan& plan, Pool& store_pool, bool gives_up = false) {
+  bool has_one = false;
+  if (IsNamed(plan)) FaultOf([&] { has_one = OpenOutput(store, plan, store_pool)->HasOtherRun(); }, gives_up);
+  return has_one;
+}
+
 // A file remembers only the jobs that wrote it. Without its records, the retry of any other would be a new
 // job, and replace a later result. So those stay until a clean-up finds them old.
-bool HoldsItsId(const Ledger& ledger, const Plan& plan) {
+bool HoldsItsId(Store& store, const Plan& plan, Pool& store_pool) {
+  const Ledger ledger(store, plan.state_url());
   return IsNamed(plan) && ToldOf(ledger.ReadEnding(plan)) == ending::Told::kUncommitted &&
-         ledger.ReadPlan(plan.job_id());
+         ledger.ReadPlan(plan.job_id()) && !HasOtherRun(store, plan, store_pool, /*gives_up=*/true);
 }
 
 }  // namespace
@@ -226,14 +234,15 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   const bool keeps_records = OpenOutput(store, plan, store_pool)->KeepsRecords();
   if (keeps_records) FaultOf([&] { ledger.CopyIfEnded(plan); }, /*gives_up=*/true);
   ledger.Dequeue(plan.job_id());
-  if (!keeps_records && !HoldsItsId(ledger, plan)) ledger.Forget(plan.job_id());
+  if (!keeps_records && !HoldsItsId(store, plan, store_pool)) ledger.Forget(plan.job_id());
 }
 
 bool IsNamed(const Plan& plan) { return JobRunOf(plan) != plan.job_id(); }
 
-bool IsForgotten(Store& store, const Plan& plan) {
-  return plan.spec().single_file() && plan.state_url() == LocalStateUrl(plan.spec()) &&
-         !store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan);
+bool IsForgotten(Store& store, const Plan& plan, Pool& store_pool) {
+  if (!plan.spec().single_file() || plan.state_url() != LocalStateUrl(plan.spec())) return false;
+  return (!store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan)) ||
+         HasOtherRun(store, plan, store_pool);
 }
 
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
@@ -247,7 +256,7 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
       // These records go with the output wherever it is copied.
       plan->mutable_spec()->set_out(next.spec().out());
       const auto ending = ledger.ReadEnding(*plan);
-      if (ending || IsForgotten(store, *plan))
+      if (ending || IsForgotten(store, *plan, store_pool))
         DeleteLeftovers(store, *plan, store_pool, ending.value_or(JobStatus()));
     });
   }

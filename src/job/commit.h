@@ -43,9 +43,9 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus&
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
 // Whether its command gave it an id, by which a retry finds it.
 bool IsNamed(const Plan& plan);
-// Whether the job keeps no records once it has ended, and has lost its marker. A late write may bring back
-// its plan, which then stands for no job.
-bool IsForgotten(Store& store, const Plan& plan);
+// Whether a stored plan stands for no job, since it came after the records of its id were deleted. It has
+// lost its marker, or the file names another run of that id. See job/admission.h.
+bool IsForgotten(Store& store, const Plan& plan, Pool& store_pool);
 // DeleteLeftovers for each earlier job without a cluster that ended and did not get that far. No leader
 // would.
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool);

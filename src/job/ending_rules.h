@@ -31,7 +31,7 @@ enum class Past : uint8_t {
   kNothing,
   kThisRun,
   kVoided,
-  kLaterTurn,       // It lacks the run, and a later turn has written the same rows.
+  kLaterTurn,       // It lacks the run, and a later turn or another run of its id has written the same rows.
   kOnlyLaterTurns,  // It is a full footer with only later turns, which may have forgotten the run.
   // The output cannot be read or refuses a write, or its log lacks the version that the run pinned.
   kNoAnswer,

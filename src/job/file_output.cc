@@ -114,13 +114,15 @@ class FileOutput : public Output {
     if (KeepsRecords()) return std::nullopt;
     const Footer footer = ReadFooter();
     for (size_t job = 0; job < footer.jobs.size(); ++job) {
-      if (JobOfJobRun(RunOf(footer.jobs[job])) != plan_.job_id()) continue;
+      if (JobOf(footer.jobs[job]) != plan_.job_id()) continue;
       if (job < footer.digests.size() && footer.digests[job] != DigestOf(plan_.spec()))
         throw UsedIdError(plan_.job_id());
       return EndingOf(footer, job);
     }
     return std::nullopt;
   }
+
+  bool HasOtherRun() const override { return NamesOtherRun(ReadFooter()); }
 
   ending::Past ReadHistory() override {
     RequireNoLinkToNothing(url_);
@@ -133,6 +135,7 @@ class FileOutput : public Output {
       SyncFile();
       return ending::Past::kThisRun;
     }
+    if (NamesOtherRun(read_)) return ending::Past::kLaterTurn;
     if (read_.submitted_us <= plan_.submitted_us() || read_.submitted_us == plan_.turn_version())
       return ending::Past::kNothing;
     const bool may_have_forgotten =
@@ -179,6 +182,12 @@ class FileOutput : public Output {
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), JobRunOf(plan_)); }
 
   static std::string RunOf(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
+  static std::string JobOf(const std::string& tag) { return JobOfJobRun(RunOf(tag)); }
+
+  bool NamesOtherRun(const Footer& footer) const {
+    return !KeepsRecords() && std::ranges::count(footer.jobs, plan_.job_id(), JobOf) > 0 &&
+           std::ranges::count(footer.jobs, JobRunOf(plan_), RunOf) == 0;
+  }
 
   // Only the first job's report is left.
   JobStatus EndingOf(const Footer& footer, size_t job) const {

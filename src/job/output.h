@@ -46,6 +46,8 @@ class Output {
   virtual std::optional<JobStatus> FindPublished() const = 0;
   // The run with this plan's id, if only the output remembers it. Throws kUsage if it had other options.
   virtual std::optional<JobStatus> FindEarlierRun() const { return std::nullopt; }
+  // Whether that is another run, so that this one must never be published.
+  virtual bool HasOtherRun() const { return false; }
 
   // The steps of one try at ending the job, as in job/ending_rules.h. Each is safe to repeat and to race.
   // This throws instead of returning kNoAnswer.

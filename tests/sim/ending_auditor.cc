@@ -162,6 +162,10 @@ void EndingAuditor::CheckCommit(WatchedStore& folder) {
   };
   require(run.home == &folder, "in another folder than that of its marker");
   require(history.CommitsOf(run_id) == 1, "twice");
+  const auto job_id_of = [](const OutputHistory::Commit& commit) { return JobOfJobRun(commit.run_id); };
+  require(
+      !is_file() || !job.is_local || std::ranges::count(history.commits, JobOfJobRun(run_id), job_id_of) == 1,
+      "after another run of its id");
   require(!history.voided.contains(run_id), "after it was voided");
   // Only a restore of the output can have taken a reported commit.
   if (run.told && !run.lost_commit) require(false, "after it was reported as " + NameOf(*run.told));

@@ -9,6 +9,7 @@
 #include "plan/folders.h"
 #include "sim/janitor.h"
 #include "sim/nemesis.h"
+#include "sim/process.h"
 #include "sim/reference.h"
 #include "sim/upheavals.h"
 #include "sim/user.h"
@@ -19,10 +20,12 @@ namespace {
 constexpr double kJoinedSeconds = 1.5;
 constexpr double kRecoverySeconds = 200;  // For each thing that is awaited once all is healthy.
 constexpr double kQuietSeconds = 15;      // Longer than anything is delayed.
+constexpr uint64_t kSeedsPerTwinWorld = 5;
 
 class Endings {
  public:
-  Endings(uint64_t seed, std::ostream* trace) : world_(seed, trace) {
+  // With twins, the output is a file that meets no upheaval, and each job without a cluster has two commands.
+  Endings(uint64_t seed, std::ostream* trace, bool has_twins) : world_(seed, trace), has_twins_(has_twins) {
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.01),
                       .store_seconds = dice_.LogReal(1e-3, 0.02),
                       .compute_seconds = dice_.LogReal(0.003, 0.1)};
@@ -33,7 +36,8 @@ class Endings {
     DrawFirstJob();
     const double local_share = dice_.Pick({0.0, 0.0, 0.4, 1.0});
     for (int left = dice_.Int(2, 4); left > 0; --left) {
-      AddClient(dice_.Chance(local_share), last_submit_at_);
+      const Client& client = AddClient(dice_.Chance(has_twins ? 0.8 : local_share), last_submit_at_);
+      if (has_twins && client.is_local()) AddTwin(client);
       last_submit_at_ += dice_.LogReal(0.05, 8);
     }
     const bool has_janitor = dice_.Chance(0.5);
@@ -49,8 +53,8 @@ class Endings {
       if (client.is_local()) stage.commands.push_back(client.nodes);
     }
     upheavals_.emplace(world_, auditor_, std::move(stage));
-    upheavals_->Begin(static_cast<Upheaval>(seed % kUpheavals));
-    if (dice_.Chance(0.4))
+    if (!has_twins) upheavals_->Begin(static_cast<Upheaval>(seed % kUpheavals));
+    if (!has_twins && dice_.Chance(0.4))
       upheavals_->Begin(dice_.Pick({Upheaval::kMove, Upheaval::kDeletion, Upheaval::kBareMount}));
     if (!is_calm_) nemesis_.emplace(world_, auditor_, cast_);
     for (Client& client : clients_) {
@@ -154,11 +158,32 @@ class Endings {
     job.queries.Write(world_.store);
     auditor_.Expect(job, RightAnswer(job).value(), is_local);
 
+    AddNodes(client, id, is_local, seconds, is_plain);
+    return client;
+  }
+
+  // A second command with the same id, which stalls soon after it begins.
+  void AddTwin(const Client& first) {
+    const std::string host = first.job.id + "twin";
+    AddNodes(clients_.emplace_back(first.job, std::vector{host + "u"}), host, true, last_submit_at_, true);
+    const double pause_at = last_submit_at_ + dice_.LogReal(0.01, 0.5);
+    ++interruptions_;
+    world_.timeline.After(pause_at, [this, node = host + "c"] {
+      Process* paused = world_.at(node).process;
+      if (paused != nullptr) paused->Pause();
+      world_.timeline.After(dice_.LogReal(1, 20), [this, paused] {
+        if (paused != nullptr) paused->Resume();
+        --interruptions_;
+      });
+    });
+  }
+
+  void AddNodes(Client& client, const std::string& id, bool is_local, double seconds, bool is_plain) {
     const std::vector<Address> coordinators = is_local ? std::vector{id + "c"} : cast_.coordinators;
     if (is_local) {
       client.nodes.insert(client.nodes.end(), {id + "c", id + "w"});
       const CoordinatorOptions options{
-          .state_url = LocalStateUrl(job.spec), .alone = true, .expected_workers = 1};
+          .state_url = LocalStateUrl(client.job.spec), .alone = true, .expected_workers = 1};
       world_.Add({id + "c", [=](Runtime& runtime) { return MakeCoordinator(runtime, options); }}, seconds);
       AddWorker(id + "w", coordinators, seconds);
     }
@@ -173,7 +198,6 @@ class Endings {
     };
     world_.Add({client.nodes.front(), make_user}, seconds);
     for (const Address& node : client.nodes) world_.at(node).host = id;
-    return client;
   }
 
   void AddJanitor() {
@@ -232,7 +256,9 @@ class Endings {
 
   World world_;
   Dice& dice_ = world_.dice;
-  const std::string out_ = dice_.Pick({"/out/table", "/out/table", "/out/file.parquet"});
+  const bool has_twins_;
+  const std::string out_ =
+      has_twins_ ? "/out/file.parquet" : dice_.Pick({"/out/table", "/out/table", "/out/file.parquet"});
   const bool is_calm_ = dice_.Chance(0.5);
   const double cancel_chance_ = dice_.Pick({0.0, 0.1, 0.5});
   double last_submit_at_ = kJoinedSeconds;
@@ -247,6 +273,11 @@ class Endings {
 
 }  // namespace
 
-Verdict RunEndingsSeed(uint64_t seed, std::ostream* trace) { return Endings(seed, trace).Run(); }
+Verdict RunEndingsSeed(uint64_t seed, std::ostream* trace) {
+  Verdict verdict = Endings(seed, trace, /*has_twins=*/false).Run();
+  if (!verdict.failure.empty() || seed % kSeedsPerTwinWorld != 0) return verdict;
+  verdict.failure = Endings(seed, trace, /*has_twins=*/true).Run().failure;
+  return verdict;
+}
 
 }  // namespace nearjoin::sim

@@ -137,6 +137,26 @@ def test_two_commands_of_a_file_job_both_hear_that_clean_gave_it_up(nearjoin, sm
     assert len(read_rows(out)) == 150
 
 
+@pytest.mark.parametrize("has_later_job", [False, True], ids=["alone", "with a later job"])
+@pytest.mark.parametrize(("k", "code"), [(2, 0), (4, USAGE)], ids=["same options", "other options"])
+def test_a_command_whose_twin_commits_before_it_is_accepted_is_no_second_job(
+    nearjoin, small_tables, tmp_path, k, code, has_later_job
+):
+    out = tmp_path / "results/out.parquet"
+    join = ["join", *small_tables, "--out", out, "-k"]
+    slow = paused_after(nearjoin, Before("*/night/plan.json"), *join, k, "--job-id", "night")
+    run = nearjoin.json(*join, 2, "--job-id", "night")["run_id"]
+    if has_later_job:
+        nearjoin.run(*join, 3)
+    result = out.read_bytes()
+    slow.send_signal(signal.SIGCONT)
+    _, stderr = slow.communicate(timeout=300)
+    assert slow.returncode == code, stderr
+    assert not folders_beside(out)
+    assert nearjoin.json(*join, 2, "--job-id", "night")["run_id"] == run
+    assert out.read_bytes() == result
+
+
 def test_a_file_job_that_failed_replaces_no_later_result(nearjoin, tmp_path):
     out, rows = tmp_path / "results/out.parquet", tmp_path / "rows.parquet"
     join = ["join", "--queries", rows, "--base", rows, "--out", out, "-k"]
