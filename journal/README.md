@@ -151,6 +151,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The full job on 600 machines](full-run.md) †
 - [A tenth of the full job, on 60 machines](rehearsal.md)
 - [The full job on the new data path](full-run-on-the-new-path.md) (where the time goes)
+- [What a spare copy costs, and faults against 0.3.0](spare-copies.md)
 - [The full job on text-like data, and EXACT at full size](full-run-on-text.md)
 
 ## The leader

@@ -88,9 +88,9 @@ by a limit of 32,365 rows for files of 65,536. Its reading ended at a steady 5.9
 2. **Each holder asks each reader for each chunk**: 46,000 questions to and from every worker, on any number of workers.
    In `d1f1b99f` a holder waits for up to six small pieces at a reader, chosen by a hash so that the holders do not come at once.
    With pieces of 48 kB among 32 local workers and a slow store, their CPU time went from 29, 33 and 30 s to 27 and 25, in turn at a load of over 100.
-   **`823359a1` undoes it**, since run 9 of the simulator's test of graceful stops then loses tiles. The timing may only have uncovered that. Find the cause, and take it again.
+   `823359a1` undid it for a failed test, whose [cause lay elsewhere](spare-copies.md). It is in again.
 3. **The hot clusters.** By the last run's count, a tenth of the stripes have three quarters of the pairs.
 4. The 46 s before the first read and after the last block do not shrink with the fleet. Of those, MinIO's listings take about 25.
-5. Where memory is tight, the planner shrinks chunks without pricing them.
+5. Where memory is tight, the planner shrinks chunks without pricing them. [One that is just short of half a file now grows](spare-copies.md#chunks-and-listings).
 
 If all but those 46 s shrank in proportion, 600 workers would take 400 to 410 s, and about 550 with the third run's loss and store. That is a **projection**, and a hopeful one, given the second point.
