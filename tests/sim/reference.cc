@@ -86,18 +86,20 @@ Job WithProbes(Job job, uint32_t probes) {
   return job;
 }
 
-// A threshold takes no probe away, and every query probes a list. So the join must find as many of these as
-// are within its threshold. With none at all, a query that falls short would probe further.
-// Under --nprobe rows may lie in other lists, so the fewest probes come as a rule, and not as that option.
+// A threshold takes no probe of the first round away. So the join must find as many of these as are within
+// its threshold. With none at all, a query that falls short would probe further.
+// Under --nprobe rows may lie in other lists, and lists rank in another order, so the job's own rule is kept.
 std::vector<Match> FoundWithLooseThreshold(Job job, Probing probing) {
   JobSpec& spec = job.spec;
   if (spec.has_max_distance()) spec.set_max_distance(1000);
   if (spec.has_min_score()) spec.set_min_score(spec.metric() == JobSpec::DOT ? -1000 : -1);
   if (DropsWorseScores(spec)) spec.set_where(spec.metric() == JobSpec::L2 ? "score < 1000" : "score > -1000");
-  ProbeRule fewest;
-  fewest.set_nprobe(std::max(spec.nprobe(), 1U));
-  fewest.set_sampled_rows(probing.rule().sampled_rows());
-  *probing.mutable_rule() = fewest;
+  ProbeRule first_round;
+  first_round.set_nprobe(probing.rule().limits().empty() ? std::max(spec.nprobe(), 1U) : 0);
+  first_round.set_spread_weight(probing.rule().spread_weight());
+  *first_round.mutable_limits() = probing.rule().limits();
+  first_round.set_sampled_rows(probing.rule().sampled_rows());
+  *probing.mutable_rule() = first_round;
   return RunAlone(job, probing).rows.value();
 }
 

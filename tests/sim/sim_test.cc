@@ -72,6 +72,10 @@ TEST_F(Simulator, LostDepositsAreFoundAgainAndBreakNoPromise) {
   }
 }
 
+TEST_F(Simulator, AThresholdIsHeldToTheListsOfItsOwnRuleAndNotToTheNearestCentroids) {
+  EXPECT_EQ(RunSeed(78593).failure, "");
+}
+
 TEST_F(Simulator, ASeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::ostringstream first, second;
