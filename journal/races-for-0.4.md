@@ -66,6 +66,7 @@ The exact joins' speed-ups over a bare float32 multiply were 2.5, 3.2, 2.3, 2.1,
 | `night-approx` | 4.71 (3.99-5.43) | 4.82 (4.07-5.04) | 4.65 (4.13-6.35) | 4.60 (4.28-4.82) | 13.3 (12.2-14.5) | 0.961, 0.85; 0.967, 0.86; 0.954, 0.80 |
 
 Bold medians are over 5% slower than 0.3.0's. `tallyway256-approx` was 5 to 9% slower in each series, so that is a real loss: its rows now seek their lists.
+`802fba6d` then removed a cause of the losses of `tallyway256-exact` and `small-exact`. These series were not repeated after it.
 
 The large jobs, as seconds and then core-seconds. The first version was too slow for three runs, so it has one, in turn with `2aa34055`. With `--lists 268`, that round did not end in its nine minutes.
 
