@@ -10,3 +10,5 @@ EXACT has never run on over 100 workers. One machine holds neither the 1.66 TB n
 3. If 600 workers can be had: does the clustered job take 400 s, and 520 s with a quarter lost?
 
 The smallest fleet that holds the input and gives the base one pass has about 500 machines. Only the third question needs 843.
+
+The text job took the large fleet's time, so the second question goes to a tenth of the base: 12M x 150M in 410 clusters, on 60 workers and a store of 24. Each worker then has its share of the full job's base, with its values on a real disk.
