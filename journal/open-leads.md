@@ -14,6 +14,7 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Checks**
 
+- Seed 117294 fails at `ba9df814`: a worker whose allocations fail now and then sits out only as the job ends, and the report does not name it.
 - Seed 6378 fails at `dcf2c93d`. Three joins with forced passes and tiles of about a second go on steadily, but the third is at 55% after 300 s. They had kept six uneven workers busy for 800 s in all.
   The seed forces one copy, so each pass waits for one worker, whose computations take 7 to 15 s where a fast one's take 1 s. That fits the simulator's cap of eight times a worker's mean, which `KeepTilesFeasible` does not count. Nor does it count the loads.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
