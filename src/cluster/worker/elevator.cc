@@ -17,8 +17,10 @@ constexpr double kShareOfLoad = 0.05;
 constexpr double kShareOfCoding = 0.15;
 // A search without floors takes about half as long again.
 constexpr double kFloorPatienceSeconds = 2;
+// One wave of blocks takes a sweep for its homes, and less than another for its visits to lone stripes.
+constexpr uint64_t kPatienceSweeps = 2;
 
-// A few tiles that would need a stop of their own wait until more have gathered, or nothing else is left.
+// A few tiles that would need a stop of their own wait for more to gather, or for other work to end.
 enum Rank { kHome, kLone, kShared, kFew, kSpare, kFloorless };
 
 }  // namespace
@@ -60,12 +62,13 @@ Elevator::Choice Elevator::Weigh(const Line& line, std::shared_ptr<const StripeL
     if (first.standing == TileKey::FLOORLESS) return kFloorless;
     // Where blocks come in waves, each new one must not call the elevator away from its stop.
     if (first.standing == TileKey::HOME && !(needs_stop && visited_.contains(first.stripe))) return kHome;
+    if (line.is_overdue) return kLone;
     if (needs_stop && neighbours * kRowsPerNeighbourToLeave < stripe->rows()) return kFew;
     const bool is_shared = context_.routes().HoldersOf(first.stripe).size() > 1;
     return is_shared && first.standing != TileKey::HOME ? kShared : kLone;
   }();
   const double order = rank >= kSpare ? -static_cast<double>(line.queries) : first.offered_at;
-  return {{rank, !is_here, first.standing != TileKey::HOME, !is_coded, order},
+  return {{rank, !is_here, !line.is_overdue, first.standing != TileKey::HOME, !is_coded, order},
           &line,
           std::move(stripe),
           needs_stop};
@@ -100,6 +103,11 @@ const Elevator::Line* Elevator::Steer(std::optional<double> idle_seconds) {
 void Elevator::GoTo(const Choice& choice) {
   stop_ = {choice.stripe};
   visited_.insert(choice.line->tickets.begin()->stripe);
+  // A block needs all its tiles, and new ones may never cease to come for the lone stripes.
+  for (auto& [key, line] : lines_) {
+    if (key.second == TileKey::HOME || key.second == TileKey::VISITOR)
+      line.is_overdue |= ++line.stops_waited > kPatienceSweeps * visited_.size();
+  }
   const double share = choice.stripe->is_coded() ? kShareOfLoad : kShareOfCoding;
   scope_.Try(
       Scope::Lane::kCompute, context_.Cost(share * context_.layout().stripe_seconds()),

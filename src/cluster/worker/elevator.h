@@ -12,7 +12,8 @@
 // 4. Tiles that wait at other copies.
 // 5. Tiles that have no floors yet, once it has been idle for a while.
 // Among equals it stays, and then goes where tiles have waited longest. So the busier the holder, the more it
-// serves at each stop.
+// serves at each stop. A line of homes or visitors that has waited for two sweeps is overdue. However short
+// it is, it goes to the head of class 2, and stays in that class until it is empty.
 #pragma once
 
 #include <functional>
@@ -31,6 +32,8 @@ class Elevator {
   struct Line {
     std::set<Ticket> tickets;  // Never empty.
     uint64_t queries = 0;
+    uint64_t stops_waited = 0;
+    bool is_overdue = false;  // It stays so, though the sweep may grow.
   };
   using Lines = std::map<std::pair<uint32_t, TileKey::Standing>, Line>;
 
@@ -62,7 +65,7 @@ class Elevator {
   };
 
   struct Choice {
-    std::tuple<int, bool, bool, bool, double> place;
+    std::tuple<int, bool, bool, bool, bool, double> place;
     const Line* line;
     std::shared_ptr<const StripeLog> stripe;
     bool needs_stop;

@@ -67,6 +67,15 @@ class ElevatorTest : public Trio {
     return served;
   }
 
+  // Meanwhile a tile that is worth leaving for always waits, at each of the lone stripes in turn.
+  std::vector<uint64_t> ServeAmidATrickle(size_t tiles) {
+    std::vector<uint64_t> served;
+    for (uint32_t next = 0; served.size() < tiles; served.push_back(Serve().value())) {
+      if (served.empty() || served.back() == offered) Offer(next++ % 2, 16);
+    }
+    return served;
+  }
+
   Candidates Search(uint32_t stripe) const {
     TileInput tile{{rows}};
     for (int query = 0; query < rows->num_rows(); ++query) {
@@ -138,6 +147,22 @@ TEST_F(ElevatorTest, AFewTilesThatNeedAStopDoNotCallItAwayFromASharedStripe) {
   EXPECT_EQ(Serve(), 1);
   Offer(0, 2);
   EXPECT_THAT(ServeAll(), ElementsAre(2, 3));
+}
+
+TEST_F(ElevatorTest, ASharedStripeGetsAWholeStopThoughTilesKeepComingForLoneOnes) {
+  Offer(2, 16);
+  Offer(2, 16);
+  EXPECT_THAT(ServeAmidATrickle(9), ElementsAre(3, 4, 5, 6, 7, 1, 2, 8, 9));
+}
+
+TEST_F(ElevatorTest, AFewTilesGetAStopThoughManyKeepComingForOtherStripes) {
+  Offer(2, 2);
+  EXPECT_THAT(ServeAmidATrickle(7), ElementsAre(2, 3, 4, 5, 6, 1, 7));
+}
+
+TEST_F(ElevatorTest, TilesOfOtherCopiesStayLastHoweverLongTheyWait) {
+  Offer(2, 16, TileKey::SPARE);
+  EXPECT_THAT(ServeAmidATrickle(20), testing::Not(testing::Contains(1)));
 }
 
 TEST_F(ElevatorTest, ALaterBlocksHomeWaitsForTheEndOfTheStop) {
