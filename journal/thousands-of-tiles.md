@@ -57,6 +57,28 @@ is raised only if it falls short by three standard errors. This changes APPROX's
 
 That is one sample. I had suspected the hot clusters, which take only 69 probes. The calibration is about nine routings of the sample, or 10 s of a free core with AVX2. It took 44 s there, beside the reading, but ended long before that did.
 
+## Starved stripes
+
+The [full run](full-run-on-text.md) collapsed once its first blocks ended. New blocks brought each lone stripe enough queries for a stop within one sweep, and those outranked the shared stripes, for which all older blocks waited.
+Now a line that has waited for two sweeps is overdue. It goes before other visitors, and is served until it is empty.
+
+Merely ranking it with the lone lines failed the unit test, since coded stripes go first among equals. Working out its age anew each time failed too: its own stop lengthened the sweep, so it was left unserved.
+
+I ran 480k x 1.2M x 64 on twelve workers of one thread, each with twelve stripes and one of them coded. **Two things were staged,** in a build that was not kept: each stop slept for 0.2 s, and a quarter of the stripes ranked as shared.
+The load was 85 to 200 on 32 cores, so trust the stops more than the seconds. All is **measured**, in turn, and each job's digest never changed.
+
+| Job | Elevator | Stops | Longest wait of a tile, s | Seconds |
+|---|---|---|---|---|
+| Text, 46 of 67 blocks open | Before | 2,531, 2,518, 2,580 | 85, 41, 70 | 106, 54, 86 |
+| | Now | 1,222, 1,193, 1,243 | 22, 9, 46 | 52, 29, 90 |
+| Clusters, room for all blocks | Before | 1,486, 1,467, 1,528 | 16, 16, 39 | 31, 30, 63 |
+| | Now | 1,000, 1,022, 1,092 | 6, 7, 16 | 21, 23, 44 |
+
+Before, one holder left over 40,000 queries at each of its shared stripes for some 60 stops, most for a few hundred queries. So the starvation is reproduced, but **no fleet has run the fix.**
+With nothing staged, where stops are cheap and few stripes shared, I saw no collapse and no gain. Text took 40 and 28 s before, and 53, 32 and 27 now. Clusters took 32, 21 and 15 s before, and 28, 19 and 18 now.
+
+Never leaving any line that has got its stop gave 1,204 stops on text, in one run. That is no fewer, so a young shared line still gives way.
+
 ## What failed
 
 With 352,000 tiles of 60 queries on seven workers, a fifth of all samples were in glibc's allocator, mostly in sorting free blocks. One run each:
