@@ -43,10 +43,10 @@ At that pace it needed two more hours, which the machines' time did not allow. N
 |---|---|---|---|
 | Chance chains of sampled queries passed for clusters | About 540 s, with the next row | [They no longer do](thousands-of-tiles.md#chains-that-passed-for-clusters) | The run's own lists and answers, on one machine |
 | A relief copy of a kept stripe asked the readers for it | 350 s of those | [It comes from the holder](spare-copies.md) | The simulator |
-| Elevators stopped without end for a trickle of tiles | The rest of the job | See [blocks with thousands of tiles](thousands-of-tiles.md) | No fleet |
+| Elevators stopped without end for a trickle of tiles | The rest of the job | [No line waits over two sweeps](thousands-of-tiles.md#starved-stripes) | Twelve local workers, with staged stops |
 
 In the collapse, one worker's samples were 48% in stops, 13% in reading ahead for them and 28% in searches. It read 230 MB/s, and 351 of 356 workers read over 60.
-My reading is that new blocks brought every unshared stripe enough queries for a stop within one sweep. Those outrank shared and cold stripes, so the tiles for which the first wave waited were starved. Since every worker looked busy, relief did nothing.
+**No fleet has run any of the three changes.** My reading is that new blocks brought every unshared stripe enough queries for a stop within one sweep. Those outrank shared and cold stripes, so the tiles for which the first wave waited were starved. Since every worker looked busy, relief did nothing.
 
 My first two guesses were wrong, or at most a small part. Late tile batches could have made holders code stripes again, but the profile has the stops under the elevator. And a few slow holders could have held all others up, but none stood out.
 

@@ -10,6 +10,8 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 - A job whose files workers opened cannot commit if `--state` is restored to before its real plan, between its verdict and its commit. For a table it fails with "finds no plan". For a `.parquet` file it stays unknown. Running its opening again would mend both.
+- If an output is moved or deleted under two live commands with one `--job-id`, they can hear different endings: 3 of 3,000 simulated seeds. None committed twice. The simulator does not draw that mix.
+- By reading, `clean --retention 0s` can take a live draft's marker just as its plan is stored. The command then ends as unknown, and its retry is a new job.
 - With `clean --retention 0s`, a job without a cluster that is just being accepted may fail for its marker, where a later one is cancelled.
 
 **Checks**
