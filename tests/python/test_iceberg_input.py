@@ -6,6 +6,7 @@ import os
 import signal
 from decimal import Decimal
 from pathlib import Path
+from threading import Event
 from uuid import UUID
 
 import numpy as np
@@ -13,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from harness import Cluster, Nearjoin, peak_mib, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, Nearjoin, peak_mib, wait_until
 from iceberg_tables import (
     DELETED,
     EQUALITY,
@@ -524,7 +525,7 @@ def test_a_shared_delete_file_is_not_read_anew_for_each_data_file(tmp_path, mini
     assert sum(sizes) < 3 * deletes["file_size_in_bytes"]
 
 
-def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio):
+def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio, monkeypatch):
     random = np.random.default_rng(3)
     base, queries = (random.standard_normal((rows, 128), np.float32) for rows in (100_000, 20_000))
     tables, settings = [], on_minio(minio)
@@ -544,16 +545,31 @@ def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio):
     live = np.sort(tables[1].scan().select("id").to_arrow()["id"])
     assert len(live) < 80_000
 
-    with nearjoin.local_cluster(4, threads=1) as cluster:
-        job = {"out": tmp_path / "out.parquet", "metric": "dot", "no_prune": True, "block_rows": 200}
-        job_id = nearjoin.submit(*tables, 1, cluster=cluster, **job)
-        wait_until(lambda: run(["status", job_id], {"cluster": cluster}).get("scoring_seconds"))
-        os.kill(json.loads(cluster.read_text())["nodes"][-1]["pid"], signal.SIGKILL)
-        result = nearjoin.wait(job_id, cluster)
+    writing, released = Event(), Event()
+
+    def hold_the_parts(exchange):
+        if exchange.command == "PUT" and "/out/data/" in exchange.path:
+            writing.set()
+            released.wait(TIMEOUT_SECONDS)
+        exchange.pass_on()
+
+    job = {"out": f"{minio.new_bucket()}/out", "metric": "dot", "no_prune": True, "block_rows": 200}
+    with s3_front(minio, hold_the_parts) as env:
+        for name, value in env.items():
+            monkeypatch.setenv(name, value)
+        for table in tables:
+            table.io.properties["s3.endpoint"] = env["AWS_ENDPOINT_URL"]
+        with nearjoin.local_cluster(4, threads=1) as cluster:
+            job_id = nearjoin.submit(*tables, 1, cluster=cluster, **job)
+            assert writing.wait(TIMEOUT_SECONDS)
+            os.kill(json.loads(cluster.read_text())["nodes"][-1]["pid"], signal.SIGKILL)
+            wait_until(lambda: run(["status", job_id], {"cluster": cluster}).get("workers_lost"))
+            released.set()
+            result = nearjoin.wait(job_id, cluster)
+        query_ids, base_ids, _ = result.to_numpy()
     assert result.report["workers_lost"] == 1
     kept = base[live].astype(np.float64)
     nearest = [live[(part @ kept.T).argmax(axis=1)] for part in np.split(queries, 100)]
-    query_ids, base_ids, _ = result.to_numpy()
     np.testing.assert_array_equal(query_ids, np.arange(len(queries)))
     np.testing.assert_array_equal(base_ids[:, 0], np.concatenate(nearest))
 
