@@ -58,3 +58,12 @@ So text is far from 600 s by its bulk, and not by its bugs. In the first wave, t
 The next bottleneck is those bytes and tiles: 40% of the core went to the machine, and 7% to the allocator. [What is left](thousands-of-tiles.md#what-is-left-in-order) has the order.
 
 `explain` is not true to this run. It prices a block at 660 tiles, where it has 3,000.
+
+## EXACT on a tenth
+
+12M x 150M x 256 in 410 clusters ran once, at `ba9df814`, with default options, on 60 workers with only AVX2. It took **2,693 s, or 45 core-hours**: 230 s to load, 2,452 to score and 11 to commit.
+`verify` found every query's ranks, and the true neighbours of 1,000 queries. It shuffled 35 candidates a query, where 240 are allowed, and shipped 5.6 times its input. No worker was lost, and all ended within 19 s of each other.
+
+Ten times the queries on that base **project** to 410 core-hours, which is a floor for the full job. If all work also grew with the base, it would be 4,100. The run cannot place the job between the two.
+On one worker, the two loops that multiply had 59% of the samples, and the staircase's own functions about 5%. So near tiles set this job's time, and they grow with the hot clusters.
+[Timed tiles](far-tiles.md#true-tiles-at-the-full-size) give about 1,000 core-hours with VNNI, and twice that with AVX2. **So the target of 900 is not shown, and with AVX2 alone 600 cores are not safe for four hours.**
