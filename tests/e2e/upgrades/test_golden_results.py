@@ -25,6 +25,7 @@ DIGESTS = {
 DIGESTS[7] = DIGESTS[6]
 DIGESTS[8] = DIGESTS[7] | {"long vectors": "070c08bb004047ab"}
 DIGESTS[9] = DIGESTS[8] | {"long vectors": "f86a664e9ca4654c"}
+DIGESTS[10] = DIGESTS[9]
 
 
 @pytest.mark.parametrize("name", JOINS)
