@@ -125,7 +125,7 @@ void Connection::Receive() {
       const size_t count = session_->Read(reader_.Room());
       if (count == 0) break;
       turn_bytes += count;
-      if (auto frame = reader_.Advance(count, from_client() ? kMaxClientFrameBytes : kMaxFrameBytes))
+      if (auto frame = reader_.Advance(count, from_client() ? kMaxClientFrameBytes : SIZE_MAX))
         frames.push_back(std::move(*frame));
     }
     if (is_open()) session_->FreeEmptyBuffers();

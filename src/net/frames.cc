@@ -56,10 +56,12 @@ SliceHeader FrameWriter::BeginSlice() {
   const Queue& queue = lanes_[lane];
   const Frame& frame = queue.frames.front();
   slicing_ = lane;
-  slice_left_ = std::min(kSliceBytes, frame[queue.part].size() - queue.offset);
-  return {.part_bytes = static_cast<uint32_t>(frame[queue.part].size()),
+  const size_t part_bytes = frame[queue.part].size();
+  slice_left_ = std::min(kSliceBytes, part_bytes - queue.offset);
+  return {.low_bytes = static_cast<uint32_t>(part_bytes),
           .lane = lane,
-          .is_last_part = queue.part + 1 == frame.size()};
+          .is_last_part = queue.part + 1 == frame.size(),
+          .high_bytes = static_cast<uint16_t>(part_bytes >> 32)};
 }
 
 std::string_view FrameWriter::Take(size_t limit) {
@@ -125,14 +127,14 @@ void FrameReader::BeginSlice(size_t max_frame_bytes) {
   if (header_.lane >= lanes_.size()) throw Error(ErrorKind::kUsage, "a message is malformed");
   Assembly& assembly = lanes_[header_.lane];
   if (assembly.part_left == 0) {
-    assembly.frame_bytes += sizeof(std::string) + header_.part_bytes;
+    assembly.frame_bytes += sizeof(std::string) + header_.part_bytes();
     if (assembly.frame_bytes > max_frame_bytes)
       throw Error(ErrorKind::kUsage, std::format("a message of {} bytes is too large", assembly.frame_bytes));
-    assembly.part_left = header_.part_bytes;
+    assembly.part_left = header_.part_bytes();
     std::string& part = assembly.frame.emplace_back();
-    part.reserve(header_.part_bytes);
+    part.reserve(header_.part_bytes());
     // Fresh pages cost a large message more than decrypting it does, and huge ones are far cheaper.
-    AdviseHugePages(part.data(), header_.part_bytes);
+    AdviseHugePages(part.data(), header_.part_bytes());
   }
   slice_left_ = std::min(kSliceBytes, assembly.part_left);
   assembly.part_left -= slice_left_;

@@ -20,7 +20,7 @@ namespace nearjoin {
 // One or more parts. Each arrives as a string of its own, so that nobody has to copy it out.
 using Frame = std::vector<std::string>;
 
-inline constexpr size_t kMaxFrameBytes = size_t{1} << 30;
+// A node's frames may have any size, since they travel in slices.
 inline constexpr size_t kMaxClientFrameBytes = size_t{16} << 20;
 inline constexpr size_t kMaxSmallFrameBytes = size_t{8} << 10;
 
@@ -38,10 +38,13 @@ inline Lane LaneOf(const Frame& frame) {
 using Backlog = std::array<std::atomic<size_t>, 2>;
 
 struct SliceHeader {
-  uint32_t part_bytes = 0;  // Of the whole part. The slice has as much of the rest as fits.
+  // Of the whole part. The slice has as much of the rest as fits.
+  size_t part_bytes() const { return size_t{high_bytes} << 32 | low_bytes; }
+
+  uint32_t low_bytes = 0;
   uint8_t lane = kSmallLane;
   uint8_t is_last_part = 0;
-  uint16_t unused = 0;
+  uint16_t high_bytes = 0;
 };
 
 class FrameWriter {

@@ -114,9 +114,6 @@ void Transport::Admit(const std::shared_ptr<Connection>& guest) {
 }
 
 void Transport::Send(const Address& to, Frame frame) {
-  const size_t bytes = FrameBytes(frame);
-  if (bytes > kMaxFrameBytes)
-    return spdlog::error("dropped a message of {} bytes for {}: the limit is 1 GiB", bytes, to);
   const std::lock_guard lock(mutex_);
   if (IsClient(to) && !peers_.contains(to)) return;
   if (!MakeRoom(LaneOf(frame))) return Warn("dropping messages: too many wait to be sent");

@@ -52,7 +52,7 @@ class Transport : private Connection::Observer {
 
   // Empty for a client.
   const Address& address() const { return address_; }
-  // Drops a frame that is too large, or has no valid address, and logs that.
+  // Drops a frame that has no valid address, and logs that.
   void Send(const Address& to, Frame frame);
   // Some frame for a connected peer has yet to be handed to the kernel.
   bool IsSending() const;

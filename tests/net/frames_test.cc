@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <cstring>
 #include <random>
 
 #include "support/errors.h"
@@ -13,7 +14,7 @@ namespace {
 class Frames : public testing::Test {
  protected:
   // Carries one record across, in pieces of random sizes. False if there was none.
-  bool Carry(size_t max_frame_bytes = kMaxFrameBytes) {
+  bool Carry(size_t max_frame_bytes = SIZE_MAX) {
     FrameWriter::Record scratch;
     std::string_view bytes = writer.Next(scratch);
     if (bytes.empty()) return false;
@@ -27,7 +28,7 @@ class Frames : public testing::Test {
     return true;
   }
 
-  void CarryAll(size_t max_frame_bytes = kMaxFrameBytes) {
+  void CarryAll(size_t max_frame_bytes = SIZE_MAX) {
     while (Carry(max_frame_bytes)) {
     }
   }
@@ -81,6 +82,12 @@ TEST_F(Frames, DroppingSparesTheOneUnderWay) {
     CarryAll();
     EXPECT_TRUE(received[kLargeLane] == std::vector(records, frame));
   }
+}
+
+TEST_F(Frames, APartsLengthHasOver32Bits) {
+  const SliceHeader header{.low_bytes = 5, .high_bytes = 1};
+  std::memcpy(reader.Room().data(), &header, sizeof header);
+  EXPECT_THAT([&] { reader.Advance(sizeof header, 1 << 20); }, Fails(ErrorKind::kUsage, "of 42949673"));
 }
 
 TEST_F(Frames, EmptyPartsCountTowardsTheLimit) {

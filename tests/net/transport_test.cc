@@ -205,9 +205,17 @@ TEST_F(TransportTest, APeerThatNeverAnswersGivesUpItsShareOfTheBound) {
   EXPECT_TRUE(node.losses.empty());
 }
 
-TEST_F(TransportTest, AnOversizedFrameOrABadAddressLosesOnlyThatFrame) {
+TEST_F(TransportTest, ANodesFrameOfOverAGibibyteArrives) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .queue_bytes = SIZE_MAX});
+  node.transport.Send(address, FrameOf(std::string(1025 * kMiB, 'x')));
+  node.transport.Send(address, FrameOf(std::string(10'000, 'y')));
+  RunUntil([&] { return !server.texts.empty(); });
+  EXPECT_EQ(server.texts[0].size(), 1025 * kMiB);
+  EXPECT_EQ(server.texts[0].find_first_not_of('x'), std::string::npos);
+}
+
+TEST_F(TransportTest, ABadAddressLosesOnlyThatFrame) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
-  node.transport.Send(address, FrameOf(std::string(kMaxFrameBytes, 'x')));
   node.transport.Send("no port", FrameOf("lost"));
   node.transport.Send(address, FrameOf(std::string(10'000, 'y')));
   RunUntil([&] { return !server.texts.empty(); });
