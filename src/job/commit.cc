@@ -12,6 +12,7 @@
 #include "job/turn.h"
 #include "job/verdicts.h"
 #include "join/query_sample.h"
+#include "plan/heritage.h"
 #include "plan/spec.h"
 #include "plan/status.h"
 #include "plan/steps.h"
@@ -137,7 +138,9 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   uint64_t read = 0;
   uint64_t balance = 0;
   uint64_t index_balance = 0;
+  uint64_t rule = 0;
   for (const Receipt& receipt : receipts) {
+    rule = CommonRule(rule, receipt.rule());
     answered += receipt.queries();
     read += receipt.queries_read();
     balance += receipt.balance();

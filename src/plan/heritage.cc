@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "plan/status.h"
 #include "plan/steps.h"
 
@@ -37,7 +38,15 @@ const Receipt* InheritedAnswers(const Plan& plan, uint32_t block) {
                                                                                              : nullptr;
 }
 
+uint64_t NameOfRule(const Probing& probing) { return Hash(probing.rule().SerializeAsString()) | 1; }
+
+uint64_t CommonRule(uint64_t one, uint64_t other) {
+  Require(one == 0 || other == 0 || one == other, "all queries to have probed by one rule");
+  return one | other;
+}
+
 void AddAnswers(Receipt& sum, const Receipt& more) {
+  sum.set_rule(CommonRule(sum.rule(), more.rule()));
   sum.mutable_parts()->MergeFrom(more.parts());
   sum.set_parts_checksum(sum.parts_checksum() + more.parts_checksum());
   sum.mutable_keys()->MergeFrom(more.keys());

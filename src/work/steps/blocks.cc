@@ -179,6 +179,8 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const B
     CountMatches(plan.spec(), block, yield.receipt);
     if (broadcasts.probing) ClearDoubts(plan, *broadcasts.probing, block, yield.receipt);
   }
+  if (broadcasts.probing && step.kind() != Step::ANSWER_SAMPLE)
+    yield.receipt.set_rule(NameOfRule(*broadcasts.probing));
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
   const uint64_t handed_on = step.writes_result() && yield.make_product ? broadcasts.Deals() : 0;
   const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? broadcasts.Deals() : 0;

@@ -8,6 +8,7 @@
 #include "join/query_sample.h"
 #include "partition/assignment.h"
 #include "partition/quarter.h"
+#include "plan/heritage.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
 #include "work/steps/blocks.h"
@@ -91,6 +92,7 @@ Receipt ReceiptOf(const RunningTask& task, const Probing& probing) {
     *receipt.mutable_amendment() = *std::move(amendment);
   } else if (task.id.step() == FindStep(task.plan, Step::CHECK_RECALL).value_or(task.id.step())) {
     *receipt.mutable_probing() = probing;
+    receipt.set_rule(NameOfRule(probing));
   }
   return receipt;
 }
