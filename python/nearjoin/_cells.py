@@ -25,43 +25,10 @@ def unmasked(values: Any, missing: Any = np.nan) -> Any:
     return np.where(values.mask, missing, values.data) if np.ma.is_masked(values) else values.data
 
 
-def with_null_integers(values: Any, matrix: np.ndarray) -> pa.Array | None:
-    """The rows, if `matrix` has floats only because of a mask. Its integers may stand for other values."""
-    if matrix.dtype.kind != "f" or (integers := np.asarray(unmasked(values, False))).dtype.kind not in "iu":
-        return None
-    flat = pa.array(integers.reshape(-1), mask=np.isnan(matrix).reshape(-1))
-    return pa.FixedSizeListArray.from_arrays(flat, matrix.shape[1])
-
-
-def refuse_promoted_integers(rows: Iterable[Any], vector_type: str | None) -> None:
-    """For vectors that have become floats, but may be packed. Zeros mean the same either way."""
-    if vector_type not in (None, "bfloat16", "bits"):
-        return
-    may_be_packed = _is_of_integers if vector_type else _is_of_16_bit_integers
-    if any(may_be_packed(row) and np.asarray(row).any() for row in rows):
-        raise ValueError(
-            "it has rows of integers beside rows of floats, so a vector_type could apply or not",
-            "give all rows one type, as numpy.ma.masked_all(dims, dtype) does for a missing one",
-        )
-
-
-def _is_of_integers(row: Any) -> bool:
-    if isinstance(row, list | tuple):
-        return all(map(_is_of_integers, row))
-    return np.asarray(row).dtype.kind in "iu"
-
-
-def _is_of_16_bit_integers(row: Any) -> bool:
-    if isinstance(row, list | tuple):
-        return bool(row) and _is_of_16_bit_integers(row[0])
-    kind = getattr(row, "dtype", None)
-    return kind is not None and getattr(kind, "kind", "i") != "f" and str(kind).endswith("int16")
-
-
 def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     """Gives a pandas column's rows in Arrow's form."""
     if isinstance(column.dtype, sys.modules["pandas"].SparseDtype):
-        column = column.sparse.to_dense()
+        return _sparse_slicer(column)
     if column.dtype == "category":
         return _category_slicer(column)
     if column.dtype != object:
@@ -88,9 +55,26 @@ def _whole(column: Any) -> pa.ChunkedArray:
 def _category_slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     # Those that no row has may be of other types. Where there is no value, they alone tell the type.
     used = column.cat.remove_unused_categories().cat if column.notna().any() else column.cat
-    values = slicer(type(column)(used.categories, dtype=used.categories.dtype, name=column.name))(slice(None))
-    codes = used.codes.to_numpy()
-    return lambda rows: values.take(pa.array(codes[rows], mask=codes[rows] < 0))
+    return _coded_slicer(column, used.categories, used.codes.to_numpy())
+
+
+def _sparse_slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
+    """A missing fill value has no form in the type of the others."""
+    sparse = column.array
+    values, codes = sparse.sp_values, np.full(len(sparse), -1)
+    if len(values) < len(sparse) and not sys.modules["pandas"].isna(sparse.fill_value):
+        codes[:] = len(values)
+        values = np.append(values, type(column)([sparse.fill_value], dtype=values.dtype).to_numpy())
+    codes[sparse.sp_index.to_int_index().indices] = np.arange(sparse.npoints)
+    return _coded_slicer(column, values, codes)
+
+
+def _coded_slicer(
+    column: Any, values: Any, codes: np.ndarray
+) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
+    """A negative code stands for a missing value."""
+    known = slicer(type(column)(values, dtype=values.dtype, name=column.name))(slice(None))
+    return lambda rows: known.take(pa.array(codes[rows], mask=codes[rows] < 0))
 
 
 def _vector_slicer(cells: np.ndarray) -> Callable[[slice], pa.Array] | None:

@@ -1,7 +1,7 @@
 """Writes a table to the hand-over folder, in a form that the program reads at the speed of a copy."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,7 +16,7 @@ BATCH_ROWS = 8192  # The program reads batches in parallel.
 class Copy:
     url: str
     rows: int
-    has_only_vectors: bool
+    by_position: bool | None  # Whether it has only vectors. None if only the program can tell.
     matrix: np.ndarray | None = None
 
 
@@ -34,28 +34,40 @@ def _write_matrix(matrix: np.ndarray, file: str, folder: HandOverFolder) -> Copy
         np.lib.format.write_array_header_1_0(sink, header)
         for batch in in_batches(matrix):
             sink.write(np.ascontiguousarray(batch, dtype).reshape(-1).view(np.uint8))
-    return Copy(folder.url(file), len(matrix), has_only_vectors=True, matrix=matrix)
+    return Copy(folder.url(file), len(matrix), by_position=True, matrix=matrix)
 
 
 def in_batches(matrix: np.ndarray) -> Iterator[np.ndarray]:
     return (matrix[start : start + BATCH_ROWS] for start in range(0, len(matrix), BATCH_ROWS))
 
 
-def with_mark_of_order(field: pa.Field, earlier_type: object) -> pa.Field:
-    """A copy has only the values of ordered categories, so the program must refuse to prefer by them."""
-    return field.with_metadata({"nearjoinOrdered": ""}) if getattr(earlier_type, "ordered", False) else field
+def with_mark_of_order(field: pa.Field, has_order: bool) -> pa.Field:
+    """A copy has only the values of ordered categories, so the program must refuse to order by them."""
+    return field.with_metadata({**(field.metadata or {}), b"nearjoinOrdered": b""}) if has_order else field
+
+
+def without_rows(schema: pa.Schema, has_order: Callable[[pa.DictionaryType], bool]) -> pa.Table:
+    """Marks the dictionaries that have an order, also among the fields of structs."""
+
+    def marked(field: pa.Field) -> pa.Field:
+        if pa.types.is_struct(field.type):
+            return field.with_type(pa.struct(list(map(marked, field.type))))
+        return with_mark_of_order(field, pa.types.is_dictionary(field.type) and has_order(field.type))
+
+    return pa.Table.from_batches([], pa.schema(map(marked, schema), schema.metadata))
 
 
 def _write_pieces(pieces: Iterator[pa.Table], file: str, folder: HandOverFolder) -> Copy:
     first = next(pieces)
-    schema = _without_shared_buffers(first.slice(0, 0)).schema
+    schema = _without_shared_buffers(without_rows(first.schema, lambda kind: kind.ordered)).schema
     rows = 0
     with folder.create(file) as sink, pa.ipc.new_file(sink, schema) as writer:
         for piece in itertools.chain([first], pieces):
             for start in range(0, len(piece), BATCH_ROWS):
                 writer.write_table(_without_shared_buffers(piece.slice(start, BATCH_ROWS)))
             rows += len(piece)
-    return Copy(folder.url(file), rows, has_only_vectors=len(schema) == 1)
+    is_one_struct = len(schema) == 1 and pa.types.is_struct(schema[0].type)
+    return Copy(folder.url(file), rows, by_position=None if is_one_struct else len(schema) == 1)
 
 
 def _without_shared_buffers(piece: pa.Table) -> pa.Table:
@@ -64,8 +76,7 @@ def _without_shared_buffers(piece: pa.Table) -> pa.Table:
         for place, field in enumerate(piece.schema):
             if (kind := _plain(field.type, decode)) != field.type:
                 chunks = [_cast(chunk, kind) for chunk in piece.column(place).chunks]
-                plain = with_mark_of_order(field.with_type(kind), field.type)
-                piece = piece.set_column(place, plain, pa.chunked_array(chunks, kind))
+                piece = piece.set_column(place, field.with_type(kind), pa.chunked_array(chunks, kind))
     return piece
 
 

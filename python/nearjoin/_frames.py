@@ -1,57 +1,25 @@
 """Reads pandas' frames and series, whose labels mean something to their user."""
 
 import re
-import sys
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._cells import has_integers, refuse_promoted_integers, slicer
+from nearjoin._bare_rows import element_types, is_numbered, is_pandas, refuse_changed_types
+from nearjoin._cells import has_integers, slicer
 from nearjoin._copies import BATCH_ROWS, with_mark_of_order
 from nearjoin._errors import InputError
 
 NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
 NUMBER = re.compile(r"[-+]?[\d.]+")
-# Where frames, series and labelled arrays keep the names of their columns and rows.
-LABELS = ("columns", "column_names", "colnames", "schema", "indexes", "index")
 CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, pa.ArrowException)
-
-
-def is_pandas(table: object) -> bool:
-    pandas = sys.modules.get("pandas")
-    return pandas is not None and isinstance(table, pandas.DataFrame | pandas.Series)
 
 
 def is_wide(table: Any) -> bool:
     """Whether it is a frame with one column for each dim."""
     return is_pandas(table) and table.ndim == 2 and {dtype.kind for dtype in table.dtypes} == {"f"}
-
-
-def refuse_labels(table: Any, name: str) -> None:
-    """As a matrix, another library's table would have its ids scored as a dim, or replaced by row numbers."""
-    if isinstance(table, list | tuple):
-        has_labels = any(map(_has_names, table))
-    else:
-        found = (getattr(table, attribute, None) for attribute in LABELS)
-        has_labels = any(_are_labels(each) for each in found)
-    if has_labels:
-        raise InputError(
-            f"{name} has labelled columns or rows, which nearjoin cannot read from a {type(table).__name__}",
-            f"pass it as a pandas frame or an Arrow table, or numpy.asarray({name}) if every column is a dim",
-        )
-
-
-def _has_names(row: Any) -> bool:
-    if is_pandas(row):
-        return not _is_numbered(row.index)
-    return isinstance(row, tuple) and (hasattr(row, "_fields") or hasattr(row, "__fields__"))
-
-
-def _are_labels(found: object) -> bool:
-    """Only a mapping is asked for its length, which a lazy index would compute."""
-    return bool(found) if isinstance(found, Mapping) else found is not None and not callable(found)
 
 
 def align_dims(queries: Any, base: Any) -> Any:
@@ -64,7 +32,7 @@ def align_dims(queries: Any, base: Any) -> Any:
         return queries.iloc[:, query_names.get_indexer(base_names)]
     # 0, 1, 2, ... are pandas' way to give no names, unless the other frame has numbers for names too.
     for numbered, named in ((queries.columns, base_names), (base.columns, query_names)):
-        if _is_numbered(numbered) and (len(numbered) != len(named) or not any(map(NUMBER.fullmatch, named))):
+        if is_numbered(numbered) and (len(numbered) != len(named) or not any(map(NUMBER.fullmatch, named))):
             return queries
     raise InputError(
         "the columns of queries and base have other names, so the order of the dims is unknown: "
@@ -80,10 +48,11 @@ def read_frame(
     wide = is_wide(frame)
     if frame.ndim == 1:
         frame = frame.to_frame("vector")
-    has_own_labels = not any(level is not None for level in frame.index.names) and not _is_numbered(
+    has_own_labels = not any(level is not None for level in frame.index.names) and not is_numbered(
         frame.index
     )
-    if has_own_labels and not row_ids and (wide or frame.shape[1] == 1):
+    may_lack_ids = wide or (frame.shape[1] == 1 and "." not in id_column)  # They may be a field.
+    if has_own_labels and not row_ids and may_lack_ids:
         raise InputError(
             f"{name} has an index with no name, so its ids could be those labels or its row numbers",
             f'pass {name}.rename_axis("{id_column}") for the labels, or row_ids=True for the numbers',
@@ -104,24 +73,28 @@ def read_frame(
     )
 
 
-def refuse_promoted_columns(
-    frame: Any, schema: pa.Schema, vector_column: str, vector_type: str | None
-) -> None:
+def require_bare_vectors(frame: Any, schema: pa.Schema, vector_column: str, vector_type: str | None) -> None:
     """`schema` is that of the frame's copy. Without `vector_column`, any column may hold the vectors."""
     columns = {str(name): cells for name, cells in frame.items()} if frame.ndim == 2 else {"vector": frame}
-    fields = list(schema)
+    # Arrow's own columns are not converted.
+    objects = {name: cells for name, cells in columns.items() if not hasattr(cells.dtype, "pyarrow_dtype")}
+    fields, wanted = list(schema), vector_column.lower()
     for field in fields:
-        if pa.types.is_struct(field.type) and vector_column.lower().startswith(field.name.lower() + "."):
+        if pa.types.is_struct(field.type) and wanted.startswith(field.name.lower() + "."):
             for inner, flat in zip(field.type, field.flatten(), strict=True):
                 cells = [
-                    cell.get(inner.name) for cell in columns.get(field.name, ()) if isinstance(cell, dict)
+                    cell.get(inner.name) for cell in objects.get(field.name, ()) if isinstance(cell, dict)
                 ]
-                columns.setdefault(flat.name, cells)
+                objects.setdefault(flat.name, cells)
                 fields.append(flat)
-    for field in fields:
-        is_candidate = field.name == vector_column or vector_column not in columns
-        if is_candidate and pa.types.is_list(field.type) and not has_integers(field.type):
-            refuse_promoted_integers(columns.get(field.name, ()), vector_type)
+    named = [field for field in fields if field.name.lower() == wanted]
+    lists = [field for field in named or fields if hasattr(field.type, "value_type")]
+    for field in [field for field in lists if not has_integers(field.type)] or lists:
+        rows, element = list(objects.get(field.name, ())), field.type
+        while pa.types.is_list(element):
+            element = element.value_type
+        if pa.types.is_integer(element) or pa.types.is_floating(element):
+            refuse_changed_types(rows, element_types(rows), np.dtype(element.to_pandas_dtype()), vector_type)
 
 
 def in_pieces(frame: Any, only: Collection[str]) -> Iterator[pa.Table]:
@@ -141,9 +114,10 @@ def _pieces(frame: Any, options: str) -> Iterator[pa.Table]:
             if may_be_read(name, names, column, options):
                 raise
             slicers.append(pa.nulls(len(frame)).__getitem__)
+    have_order = [bool(getattr(dtype, "ordered", False)) for dtype in frame.dtypes]
     for first in range(0, max(len(frame), 1), BATCH_ROWS):
         piece = pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
-        yield pa.table(piece.columns, pa.schema(map(with_mark_of_order, piece.schema, frame.dtypes)))
+        yield pa.table(piece.columns, pa.schema(map(with_mark_of_order, piece.schema, have_order)))
 
 
 def may_be_read(name: str, names: Collection[str], cells: Iterable[object], options: str) -> bool:
@@ -158,10 +132,6 @@ def _is_vector(cell: object) -> bool:
     if isinstance(cell, np.ndarray):
         return np.issubdtype(cell.dtype, np.floating)
     return isinstance(cell, list | tuple) and any(isinstance(value, float | np.floating) for value in cell)
-
-
-def _is_numbered(labels: Any) -> bool:
-    return bool(labels.equals(sys.modules["pandas"].RangeIndex(len(labels))))
 
 
 def _with_index(frame: Any) -> Any:

@@ -12,19 +12,17 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._cells import refuse_promoted_integers, unmasked, with_null_integers
+from nearjoin._bare_rows import is_pandas, read_matrix
 from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
 from nearjoin._frames import (
     CONVERSION_ERRORS,
     align_dims,
     in_pieces,
-    is_pandas,
     read_frame,
-    refuse_labels,
-    refuse_promoted_columns,
+    require_bare_vectors,
 )
-from nearjoin._iceberg.places import is_read_in_place
+from nearjoin._iceberg.places import is_read_in_place, is_table
 from nearjoin._iceberg.settings import encryption_of, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
@@ -111,14 +109,19 @@ def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
 def _locate(arguments: Mapping[str, Any]) -> tuple[dict[str, Any], list[Any]]:
     """Names the tables that the program reads in place. Also gives the Iceberg tables with files on S3."""
     located, on_s3 = dict(arguments) | _read_filters(arguments), []
-    for name in OWN_PREFIXES.keys() & arguments.keys():
-        located |= _locate_delta_table(arguments, name)
-    for name in TABLES:
-        if is_read_in_place(arguments.get(name)):
-            options, has_files_on_s3 = _plan_iceberg_scan(located, name)
-            located |= options
-            if has_files_on_s3:
-                on_s3.append(arguments[name])
+    # Another thread may move a table to a later snapshot, so each is asked once, however many names it has.
+    tables = {id(table): table for name in TABLES if (table := arguments.get(name)) is not None}
+    for key, table in tables.items():
+        names = [name for name in TABLES if id(arguments.get(name)) == key]
+        if is_instance(table, "deltalake", "DeltaTable"):
+            located |= _locate_delta_table(table, names, arguments)
+        elif is_read_in_place(table):
+            scan = table.scan() if is_table(table) else table
+            for name in names:
+                options, has_files_on_s3 = _plan_iceberg_scan(located | {name: scan}, name)
+                located |= options
+                if has_files_on_s3:
+                    on_s3.append(table)
     return located, on_s3
 
 
@@ -138,7 +141,8 @@ def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[st
         scan = plan_scan(arguments[name], name, arguments.get(prefix + "version"))
     located = {"version": None, "scan": scan.choice, "listing": scan.listing}
     if scan.condition is not None:
-        if name in OWN_PREFIXES and (scan.has_only_vectors or _id_rule(arguments, name)[1]):
+        has_ids = arguments.get(prefix + "id_column") or arguments.get("id_column") or scan.columns > 1
+        if name in OWN_PREFIXES and (not has_ids or _id_rule(arguments, name)[1]):
             raise UsageError(
                 f"the row numbers of {name} could be those of its scan or of its whole table",
                 f"for the table's, pass the scan's filter as {prefix}where",
@@ -162,15 +166,16 @@ def _closes_unopened_bracket(condition: str) -> bool:
     return -1 in itertools.accumulate(steps)
 
 
-def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
+def _locate_delta_table(table: Any, names: list[str], arguments: Mapping[str, Any]) -> dict[str, object]:
     """The program reads a Delta table in place, unless it takes the caller's own settings to reach it."""
-    table, version = arguments[name], OWN_PREFIXES[name] + "version"
-    if not is_instance(table, "deltalake", "DeltaTable"):
-        return {}
-    if arguments.get(version) not in (None, table.version()):
-        raise UsageError(f"{name} is at version {table.version()}, but {version} is {arguments[version]}")
-    place = delta_location(table)
-    return {version: None} if place is None else {name: place, version: table.version()}
+    place, version = delta_location(table), table.version()
+    located: dict[str, object] = {}
+    for name in OWN_PREFIXES.keys() & names:
+        option = OWN_PREFIXES[name] + "version"
+        if arguments.get(option) not in (None, version):
+            raise UsageError(f"{name} is at version {version}, but {option} is {arguments[option]}")
+        located |= {option: None} if place is None else {name: place, option: version}
+    return located
 
 
 def _read_filters(arguments: Mapping[str, Any]) -> dict[str, str]:
@@ -252,24 +257,8 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         raise _NotATableError(
             f"{name} must be a path, a matrix or a table, not {type(table).__name__}; {advice}"
         )
-    refuse_labels(table, name)
-    if str(getattr(table, "dtype", None)) == "torch.bfloat16":  # NumPy has no such type.
-        table = table.float()
-    if isinstance(table, list | tuple) and any(isinstance(row, bytes) for row in table):
-        raise InputError(f"{name} is a list of bytes", f"pass pyarrow.array({name}), with a vector_type")
-    matrix = np.asarray(unmasked(table))
-    if matrix.ndim == 3 and matrix.shape[1] == 1:  # Each row has kept its batch axis.
-        matrix = matrix[:, 0]
-    if matrix.ndim != 2 or matrix.dtype.hasobject:
-        raise InputError(
-            f"{name} has shape {matrix.shape} and type {matrix.dtype}, not one vector in each row",
-            "use numpy.stack for an array of arrays, and reshape(1, -1) for a single vector",
-        )
-    if arguments.get("vector_type") and (vectors := with_null_integers(table, matrix)) is not None:
-        return iter([pa.table({"vector": vectors})])
-    if matrix.dtype.kind == "f" and isinstance(table, list | tuple):
-        refuse_promoted_integers(table, arguments.get("vector_type"))
-    return matrix
+    rows = read_matrix(table, name, arguments.get("vector_type"))
+    return rows if isinstance(rows, np.ndarray) else iter([pa.table({"vector": rows})])
 
 
 def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.ndarray:
@@ -277,8 +266,10 @@ def _read_pandas(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] 
     if isinstance(rows, np.ndarray):
         return rows
     first = next(rows)
-    column = arguments.get(OWN_PREFIXES[name] + "vector_column") or arguments.get("vector_column") or "vector"
-    refuse_promoted_columns(arguments[name], first.schema, column, arguments.get("vector_type"))
+    # One copy may serve both sides.
+    sides = [prefix for side, prefix in OWN_PREFIXES.items() if arguments.get(side) is arguments[name]]
+    for column in {arguments.get(side + "vector_column") or arguments.get("vector_column") for side in sides}:
+        require_bare_vectors(arguments[name], first.schema, column or "vector", arguments.get("vector_type"))
     return itertools.chain([first], rows)
 
 

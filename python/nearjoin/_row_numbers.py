@@ -42,7 +42,9 @@ def find_numbering(
 ) -> Numbering:
     """As the program finds it with the `options` of a join. Each table may have its own way to S3."""
     if isinstance(table, Copy):
-        return Numbering(table.has_only_vectors, None, table.rows == 0)
+        if table.by_position is not None:
+            return Numbering(table.by_position, None, table.rows == 0)
+        table = table.url
     alone = {side + key: options.get(prefix + key) for side in PREFIXES.values() for key in OPTIONS_OF_ONE}
     alone |= {key: options.get(key) for key in OPTIONS_OF_BOTH} | dict.fromkeys(PREFIXES, table)
     try:

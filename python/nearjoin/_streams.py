@@ -14,7 +14,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from nearjoin._copies import BATCH_ROWS
+from nearjoin._copies import BATCH_ROWS, without_rows
 from nearjoin._frames import may_be_read
 
 READ_BUFFER_BYTES = 1 << 20
@@ -335,7 +335,9 @@ def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Ta
             casts.append(f"CAST({column} AS {held}) AS {column}")
     # A relation of its own, since the caller's would go on after any rows that it has fetched.
     relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
-    yield from _run_to_marked_end(relation) if _duckdb_cuts_streams() else _run_relation(relation)
+    pieces = _run_to_marked_end(relation) if _duckdb_cuts_streams() else _run_relation(relation)
+    yield without_rows(next(pieces).schema, has_order=lambda _: True)  # Its dictionaries are enums.
+    yield from pieces
 
 
 def _duckdb_cuts_streams() -> bool:

@@ -14,7 +14,7 @@ from pyiceberg.types import BinaryType, FixedType
 from nearjoin._errors import UsageError
 from nearjoin._iceberg.columns import declare, paths
 from nearjoin._iceberg.files import PlannedFile, plan_files
-from nearjoin._iceberg.places import COPY_HINT, ON_S3, is_table, place
+from nearjoin._iceberg.places import COPY_HINT, ON_S3, place
 from nearjoin._iceberg.values import as_condition, as_text
 
 NO_SNAPSHOT = -1
@@ -27,14 +27,13 @@ class PlannedScan(NamedTuple):
     choice: str  # What the caller chose besides the filter. It tells jobs apart.
     listing: str  # The program's StoredListing, as JSON.
     condition: str | None
-    has_only_vectors: bool
+    columns: int  # Those that it selects.
     unselected: dict[str, str]  # By option, a column of the filter alone that its default could pick.
     has_files_on_s3: bool
 
 
-def plan_scan(table: Any, name: str, snapshot_id: int | None) -> PlannedScan:
-    """Of a table, or of a scan of one. `name` is the caller's for it."""
-    scan = table.scan() if is_table(table) else table
+def plan_scan(scan: Any, name: str, snapshot_id: int | None) -> PlannedScan:
+    """`name` is the caller's for it."""
     if snapshot_id is not None:
         if not isinstance(scan, DataScan) or scan.snapshot_id not in (None, snapshot_id):
             raise UsageError(f"the scan of {name} has its own snapshots, so it takes no version")
@@ -49,7 +48,7 @@ def plan_scan(table: Any, name: str, snapshot_id: int | None) -> PlannedScan:
         " ".join([*choice, *sorted(scan.selected_fields)]),
         json.dumps(listing),
         condition,
-        has_only_vectors=len(selected) == 1,
+        columns=len(selected),
         unselected=_unselected_defaults(selected, list(fields.values())[len(selected) :]),
         has_files_on_s3=any(ON_S3.match(file.data.file_path) for file in files),
     )
