@@ -4,6 +4,11 @@ list(FILTER sources EXCLUDE REGEX "/(main|sim_test)\\.cc$")
 add_library(nearjoin_sim STATIC ${sources})
 target_include_directories(nearjoin_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(nearjoin_sim PUBLIC nearjoin_cluster)
+# The functions of std::filesystem that links.cc stands in for.
+foreach(name 6status 14symlink_status 12read_symlink 16weakly_canonical)
+  target_link_options(nearjoin_sim INTERFACE
+                      LINKER:--wrap=_ZNSt10filesystem${name}ERKNS_7__cxx114pathERSt10error_code)
+endforeach()
 target_precompile_headers(nearjoin_sim REUSE_FROM library_headers)
 
 add_executable(simulate main.cc)

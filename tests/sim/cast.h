@@ -17,6 +17,12 @@ struct Cast {
   std::vector<Address> clients;
   std::map<Address, Hazard> bad;  // Those that are bad for the whole run.
 
+  std::vector<Address> Nodes() const {
+    std::vector<Address> nodes = coordinators;
+    nodes.insert(nodes.end(), workers.begin(), workers.end());
+    return nodes;
+  }
+
   std::vector<Address> Sound(std::vector<Address> nodes) const {
     std::erase_if(nodes, [&](const Address& node) { return bad.contains(node); });
     return nodes;

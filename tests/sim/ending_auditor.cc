@@ -4,11 +4,11 @@
 #include <filesystem>
 #include <ranges>
 
-#include "delta/log.h"
 #include "job/verdict.pb.h"
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "sim/cast.h"
+#include "sim/command.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -29,10 +29,6 @@ bool IsVerdict(const std::string& url) {
   return url.ends_with("/_verdict") || url.find("/.verdicts/") != std::string::npos;
 }
 
-bool IsFinal(const std::optional<Response>& answer) {
-  return answer && (answer->has_failure() || answer->job().state() > JobStatus::RUNNING);
-}
-
 // Of an outcome or an ending.
 JobStatus StatusIn(Store& folder, const std::string& url) {
   Outcome outcome;
@@ -49,32 +45,12 @@ void EndingAuditor::Expect(const Job& job, std::vector<Match> rows, bool is_loca
   jobs_[job.id] = {.partition = job.spec.partition().value(), .rows = std::move(rows), .is_local = is_local};
 }
 
-WatchedStore& EndingAuditor::NewFolder() {
-  WatchedStore& folder = world_.folders.emplace_back();
-  folder.watchers.emplace_back([this, &folder](const std::string& url, Change change) {
-    try {
-      OnChange(folder, url, change);
-    } catch (const std::exception& exception) {
-      world_.Fail(std::format("a reader fails after a change to {}: {}", url, exception.what()));
-    }
-  });
-  return folder;
-}
-
 const EndingAuditor::Command& EndingAuditor::JobOf(const std::string& run_id) const {
   return jobs_.at(JobOfJobRun(run_id));
 }
 
 OutputHistory::Commit EndingAuditor::CommitOf(const std::string& run_id) const {
   return {run_id, runs_.at(run_id).turn, JobOf(run_id).partition};
-}
-
-std::map<std::string, std::string> EndingAuditor::LiveFiles(WatchedStore& folder) const {
-  if (is_file()) return {{out_, ""}};
-  std::map<std::string, std::string> files;
-  for (const delta::File& file : delta::ReadTable(folder, out_).value_or(delta::Table()).files)
-    files[file.url] = file.partition_values.empty() ? "" : file.partition_values.begin()->second.value();
-  return files;
 }
 
 std::optional<JobStatus::State> EndingAuditor::Recorded(const std::string& run_id,
@@ -102,8 +78,12 @@ std::optional<JobStatus::State> EndingAuditor::VerdictOf(const std::string& run_
   return std::nullopt;
 }
 
+void EndingAuditor::NoteWriter(Run& run) const {
+  run.was_given_up |= clean_gives_up_ && world_.store.writer->address == kJanitor;
+}
+
 void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Change change) {
-  const bool is_entry = url.starts_with(out_ + "/_delta_log/") && url.ends_with(".json");
+  const bool is_entry = IsLogEntry(url, out_);
   if ((is_entry && change != Change::kCreated) || (IsVerdict(url) && change == Change::kReplaced) ||
       (IsVerdict(url) && change == Change::kDeleted && !is_file())) {
     return world_.Fail(std::format("{} is overwritten or deleted", url));
@@ -112,6 +92,7 @@ void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Chang
   if (is_entry || url == out_) ReachIfHidden("PUBLISHED");
   if (const auto voided = is_entry ? VoidedRun(url, folder.Get(url).value()) : std::nullopt) {
     reached_.insert("VOID_ENTRY");
+    NoteWriter(runs_[*voided]);
     if (OutputHistory(folder, out_).CommitsOf(*voided) > 0)
       world_.Fail(std::format("{} is voided after it was published", *voided));
   } else if (is_entry || url == out_) {
@@ -122,8 +103,11 @@ void EndingAuditor::OnChange(WatchedStore& folder, const std::string& url, Chang
       std::tie(run.home, run.marker_url) = std::pair(&folder, url);
     if (&folder != world_.mounts.at(kOutputsUrl)) reached_.insert("DRAFTED_ON_A_BARE_MOUNT");
   } else if (IsVerdict(url)) {
-    for (auto& [run_id, run] : runs_)
-      run.has_had_verdict |= run.home == &folder && url.find(run_id) != std::string::npos;
+    for (auto& [run_id, run] : runs_) {
+      if (run.home != &folder || url.find(run_id) == std::string::npos) continue;
+      run.has_had_verdict = true;
+      NoteWriter(run);
+    }
   } else if (url.starts_with(std::string(kStateUrl) + "/epochs/")) {
     ++epochs_;
   } else if (url.find("/jobs/") != std::string::npos) {
@@ -140,12 +124,14 @@ void EndingAuditor::OnRecord(WatchedStore& folder, const std::string& url) {
     run.has_opening = plan.has_opening();
   }
   if (Outcome outcome; name.starts_with("outcome") && ReadRecord(folder, url, outcome)) {
-    for (const Part& part : outcome.parts()) runs_[outcome.status().run_id()].parts.insert(part.path());
+    Run& run = runs_[outcome.status().run_id()];
+    for (const Part& part : outcome.parts()) run.parts.insert(part.path());
+    NoteWriter(run);
   }
   if (!name.starts_with("ending")) return;
   const JobStatus ending = StatusIn(folder, url);
   Run& run = runs_[ending.run_id()];
-  run.was_given_up |= world_.store.writer->address == kJanitor;
+  NoteWriter(run);
   const bool is_abort = ending.state() == JobStatus::CANCELLED || ending.state() == JobStatus::FAILED;
   run.ended_blind = is_abort && !run.has_had_verdict && (!is_calm_ || JobOf(ending.run_id()).met_upheaval);
   if (run.ended_blind) reached_.insert("ENDED_BY_A_WITNESS");
@@ -173,15 +159,7 @@ void EndingAuditor::CheckCommit(WatchedStore& folder) {
     require(other.partition != job.partition || !JobOf(other.run_id).earlier.contains(run_id),
             std::format("over {}, which was submitted after it", other.run_id));
   }
-  std::vector<Match> rows;
-  for (const auto& [url, partition] : LiveFiles(folder)) {
-    auto bytes = folder.Get(url);
-    if (!bytes) return require(false, "without " + url);
-    if (partition == job.partition)
-      std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(rows));
-  }
-  std::ranges::sort(rows);
-  require(rows == job.rows, "with wrong rows");
+  require(ReadRows(folder, out_, job.partition) == job.rows, "with wrong rows, or without a file");
   if (run.was_restored) reached_.insert("PUBLISHED_AFTER_A_RESTORE");
 }
 
@@ -196,13 +174,8 @@ bool EndingAuditor::MayStillCommit(const std::string& run_id) const {
 
 void EndingAuditor::CheckDeletion(WatchedStore& folder, const std::string& url) {
   const bool is_by_clean = world_.store.writer->address == kJanitor;
-  if (is_by_clean && NameOf(url) == kJobMarkerName) {
-    // With no retention, it takes any unfinished job without a cluster for a dead one, drafts too.
-    const std::string run_id = RunInPath(url, "/_data/");
-    runs_[run_id].was_given_up |= JobOf(run_id).is_local && clean_gives_up_ && !Recorded(run_id, "ending");
-  }
   if (url != out_ && !url.ends_with(".pq")) return;
-  if (LiveFiles(folder).contains(url))
+  if (LiveFiles(folder, out_).contains(url))
     return world_.Fail(std::format("{} is deleted under its readers", url));
   const std::string run_id = RunInPath(url, "/data/");
   const Run& run = runs_.at(run_id);
@@ -318,15 +291,19 @@ void EndingAuditor::Hear(const Address& /*from*/, const std::string& job_id, con
                          bool was_accepted) {
   Command& job = jobs_.at(job_id);
   // Answers may overtake each other.
-  if ((response.has_job() || response.has_failure()) && !IsFinal(job.last_answer)) job.last_answer = response;
+  if ((response.has_job() || response.has_failure()) && !(job.last_answer && IsFinal(*job.last_answer)))
+    job.last_answer = response;
   if (response.has_failure()) {
     // Without a cluster, the records come and go with the output.
     const bool was_given_up = job.is_local && std::ranges::any_of(runs_, [&](const auto& run) {
                                 return JobOfJobRun(run.first) == job_id && run.second.was_given_up;
                               });
+    const std::string& message = response.failure().message();
+    const bool is_not_found = message.starts_with("there is no job");
     const bool is_excused =
-        was_given_up || job.may_be_lost || (job.met_upheaval && (job.is_local || !was_accepted));
-    if (!is_excused) world_.Fail(std::format("{} is refused: {}", job_id, response.failure().message()));
+        ((was_given_up || job.may_be_lost || (job.met_upheaval && job.is_local)) && is_not_found) ||
+        (job.met_upheaval && (job.is_local || job.may_be_lost || !was_accepted) && NamesOutput(message));
+    if (!is_excused) world_.Fail(std::format("{} is refused: {}", job_id, message));
   }
   if (!response.has_job()) return;
   const JobStatus& status = response.job();
@@ -353,11 +330,10 @@ void EndingAuditor::CheckEnding(const Command& job, const JobStatus& status) {
   require(history.CommitsOf(run_id) == 0, "it is in the history");
   if (state == JobStatus::CANCELLED) {
     // The verdict that a clean-up writes for a witness's ending does not know its reason.
-    require(job.is_cancelled || (job.is_local && clean_gives_up_) || run.reason_may_change,
+    require(job.is_cancelled || (job.is_local && run.was_given_up) || run.reason_may_change,
             "nobody asked for that");
   } else if (state == JobStatus::FAILED) {
-    require(job.met_upheaval || run.lost_real_plan ||
-                (job.is_local && clean_gives_up_ && (run.was_given_up || history.voided.contains(run_id))) ||
+    require(job.met_upheaval || run.lost_real_plan || (job.is_local && run.was_given_up) ||
                 BlamesCrashes(status.failure(), job.crashes_before),
             "for no good cause: " + status.failure().message());
   } else {
@@ -408,8 +384,8 @@ void EndingAuditor::ForgetLastAnswers() {
 
 bool EndingAuditor::IsAnswered(const std::string& job_id) const {
   const auto& answer = jobs_.at(job_id).last_answer;
-  return IsFinal(answer) ||
-         (answer && answer->job().ending_is_unknown() && MayBeUnknown(answer->job().run_id()));
+  return answer &&
+         (IsFinal(*answer) || (answer->job().ending_is_unknown() && MayBeUnknown(answer->job().run_id())));
 }
 
 std::string EndingAuditor::LastAnswer(const std::string& job_id) const {

@@ -26,22 +26,19 @@
 
 namespace nearjoin::sim {
 
-class EndingAuditor final : public Judge {
+class EndingAuditor final : public Judge, public OutputJudge {
  public:
   // All jobs write `out`. In a calm run, no node is restarted but for a restore, and the store always
   // answers.
   EndingAuditor(World& world, std::string out, bool is_calm);
 
   void Expect(const Job& job, std::vector<Match> rows, bool is_local);
-  // An empty folder whose changes are checked.
-  WatchedStore& NewFolder();
   void LetCleanGiveUpJobs() { clean_gives_up_ = true; }
 
-  // Some machine begins or ceases to find another folder at the output's path.
-  void NoteHidden();
-  void NoteShown();
-  void NoteDeleted();
-  // Once the copies are in place. `copy` is that of the output `source`, and null if that is not restored.
+  void OnChange(WatchedStore& folder, const std::string& url, WatchedStore::Change change) override;
+  void NoteHidden() override;
+  void NoteShown() override;
+  void NoteDeleted() override;
   void NoteRestore(bool of_state, const WatchedStore* source, WatchedStore* copy);
 
   // Of a command without a cluster.
@@ -99,19 +96,18 @@ class EndingAuditor final : public Judge {
     bool reason_may_change = false;  // Among those that change no row.
   };
 
-  void OnChange(WatchedStore& folder, const std::string& url, WatchedStore::Change change);
   void OnRecord(WatchedStore& folder, const std::string& url);
   void CheckCommit(WatchedStore& folder);
   void CheckDeletion(WatchedStore& folder, const std::string& url);
   void CheckEnding(const Command& job, const JobStatus& status);
   void ReviseAnswer(const std::string& run_id, Run& run);
+  // Of a record that bears on its fate.
+  void NoteWriter(Run& run) const;
   void NoteUpheaval();
   void ReachIfHidden(const std::string& situation);
 
   const Command& JobOf(const std::string& run_id) const;
   OutputHistory::Commit CommitOf(const std::string& run_id) const;
-  // The files that a reader of the latest version opens, each with its partition.
-  std::map<std::string, std::string> LiveFiles(WatchedStore& folder) const;
   // The state in its outcome, ending or verdict, if that is stored.
   std::optional<JobStatus::State> Recorded(const std::string& run_id, const std::string& stem) const;
   std::optional<JobStatus::State> VerdictOf(const std::string& run_id) const;

@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "sim/endings.h"
+#include "sim/retries.h"
 #include "sim/scale.h"
 #include "sim/scenario.h"
 
@@ -114,15 +115,21 @@ int main(int argc, char** argv) {
   for (const auto& [hazard, name] : HazardNames()) hazards[name] = hazard;
   std::optional<Hazard> only;
   bool of_endings = false;
+  bool of_retries = false;
   for (CLI::App* command : {search, replay}) {
     CLI::Option* endings = command->add_flag(
         "--endings", of_endings, "Small worlds whose output and records are restored, moved or lost");
+    CLI::Option* retries = command
+                               ->add_flag("--retries", of_retries,
+                                          "Small worlds whose commands are killed, doubled and run again")
+                               ->excludes(endings);
     command
         ->add_option_function<std::string>(
             "--hazard", [&](const std::string& name) { only = hazards.at(name); },
             "Give each seed this hazard, and no other")
         ->check(CLI::IsMember(hazards))
-        ->excludes(endings);
+        ->excludes(endings)
+        ->excludes(retries);
   }
 
   // These are the limits of the real machines that README.md describes.
@@ -170,6 +177,7 @@ int main(int argc, char** argv) {
   if (!*replay) spdlog::set_level(spdlog::level::off);
   if (*measure) return Measure(scale, trial);
   const Run run = [&](uint64_t each, std::ostream* trace) {
+    if (of_retries) return RunRetries(each, trace);
     return of_endings ? RunEndingsSeed(each, trace) : RunSeed(each, trace, only);
   };
   return *search ? Search(seed, count, enough_failures, run) : Replay(seed, run);

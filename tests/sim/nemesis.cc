@@ -17,7 +17,7 @@ std::string Join(const std::set<Address>& addresses) {
 
 }  // namespace
 
-Nemesis::Nemesis(World& world, Judge& judge, Cast cast)
+Nemesis::Nemesis(World& world, CrashCounter& judge, Cast cast)
     : world_(world),
       dice_(world.dice),
       judge_(judge),

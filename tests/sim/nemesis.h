@@ -14,7 +14,7 @@ namespace nearjoin::sim {
 class Nemesis {
  public:
   // Each run has only some kinds of fault, since with all at once the rarer states are never reached.
-  Nemesis(World& world, Judge& judge, Cast cast);
+  Nemesis(World& world, CrashCounter& judge, Cast cast);
 
   // Leaves up to a quarter of the workers, and up to all but one coordinator, bad or broken for good.
   void HealCore();
@@ -42,7 +42,7 @@ class Nemesis {
 
   World& world_;
   Dice& dice_;
-  Judge& judge_;
+  CrashCounter& judge_;
   Cast cast_;
   std::vector<Address> nodes_;
   Weather fair_weather_;

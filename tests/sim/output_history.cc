@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "delta/log.h"
+
 namespace nearjoin::sim {
 namespace {
 
@@ -27,6 +29,27 @@ OutputHistory::Commit ParseTag(std::string_view tag) {
 }
 
 }  // namespace
+
+std::map<std::string, std::string> LiveFiles(Store& store, const std::string& out) {
+  if (out.ends_with(".parquet")) return {{out, ""}};
+  std::map<std::string, std::string> files;
+  for (const delta::File& file : delta::ReadTable(store, out).value_or(delta::Table()).files)
+    files[file.url] = file.partition_values.empty() ? "" : file.partition_values.begin()->second.value();
+  return files;
+}
+
+std::optional<std::vector<Match>> ReadRows(Store& store, const std::string& out,
+                                           const std::string& partition) {
+  std::vector<Match> rows;
+  for (const auto& [url, its_partition] : LiveFiles(store, out)) {
+    auto bytes = store.Get(url);
+    if (!bytes) return std::nullopt;
+    if (its_partition == partition)
+      std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(rows));
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
 
 std::optional<std::string> VoidedRun(const std::string& url, const std::string& entry) {
   std::vector<nlohmann::json> actions = ActionsOf(entry);

@@ -44,6 +44,10 @@ Runtime::CpuSeconds Process::Cpu() {
           .busy_threads = ahead > 0 ? static_cast<double>(machine_.threads) : 0};
 }
 
+LinkView Process::ViewLinks() const {
+  return {world_.links, [this](const std::string& url) { return store_.TypeOf(url); }};
+}
+
 void Process::Post(double seconds, std::function<void()> action) {
   world_.timeline.After(seconds,
                         [this, action = std::move(action)]() mutable { Perform(std::move(action)); });
@@ -52,6 +56,7 @@ void Process::Post(double seconds, std::function<void()> action) {
 void Process::Perform(std::function<void()> action) {
   if (dead_) return;
   if (pauses_ > 0) return backlog_.push_back(std::move(action));
+  const LinkView links = ViewLinks();
   try {
     action();
   } catch (const std::exception& exception) {
@@ -163,6 +168,7 @@ void Process::Compute(double seconds, std::function<void()> done) {
 }
 
 void Process::SwitchTo(Fiber& fiber) {
+  const LinkView links = ViewLinks();
   running_ = &fiber;
   fiber.Resume();
   running_ = nullptr;

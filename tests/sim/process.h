@@ -86,6 +86,7 @@ class Process final : public Runtime {
   // Calls `done` once the compute lane has had so much of the core, besides what messages take.
   void Compute(double seconds, std::function<void()> done);
   void SwitchTo(Fiber& fiber);
+  LinkView ViewLinks() const;
 
   World& world_;
   Machine& machine_;

@@ -3,8 +3,10 @@
 #include <deque>
 
 #include "cluster/nodes.h"
-#include "delta/log.h"
 #include "plan/folders.h"
+#include "plan/records.h"
+#include "sim/command.h"
+#include "sim/output_history.h"
 #include "sim/process.h"
 #include "sim/reference.h"
 
@@ -13,39 +15,6 @@ namespace {
 
 constexpr double kRecoverySeconds = 300;
 constexpr double kRestartSeconds = 0.1;
-
-// The command line's part: it submits a job with no id, and waits for its end.
-class Command : public Node {
- public:
-  using OnEnd = std::function<void(const Response&)>;
-
-  Command(Runtime& runtime, Address coordinator, const JobSpec& spec, OnEnd on_end)
-      : runtime_(runtime), coordinator_(std::move(coordinator)), on_end_(std::move(on_end)) {
-    *next_.mutable_request()->mutable_submit()->mutable_spec() = spec;
-  }
-
-  void Start() override {
-    runtime_.After(0.01, [this] { runtime_.Send(coordinator_, next_); });
-  }
-
-  void Receive(const Address& /*from*/, Message message) override {
-    const Response& response = message.response();
-    if (response.has_failure() || response.job().state() > JobStatus::RUNNING ||
-        response.job().ending_is_unknown())
-      return on_end_(response);
-    if (response.has_job()) {
-      next_.mutable_request()->mutable_watch()->set_job_id(response.job().job_id());
-      next_.mutable_request()->mutable_watch()->set_wait_ms(1000);
-    }
-    Start();
-  }
-
- private:
-  Runtime& runtime_;
-  Address coordinator_;
-  OnEnd on_end_;
-  Message next_;
-};
 
 class Solo {
  public:
@@ -58,6 +27,8 @@ class Solo {
     for (int left = dice_.Pick({1, 1, 2, 3}); left > 0; --left) AddShell();
     world_.store.watchers.emplace_back([this](const std::string& url, WatchedStore::Change /*change*/) {
       if (url == out_ || url.starts_with(out_ + "/_delta_log/")) CheckOutput();
+      if (Outcome ending; url.find("/ending") != std::string::npos && ReadRecord(world_.store, url, ending))
+        enders_[ending.status().run_id()].insert(world_.store.writer->address);
     });
   }
 
@@ -68,7 +39,8 @@ class Solo {
       if (!world_.timeline.RunUntil(storm_seconds_ + kRecoverySeconds, over)) world_.Fail("a command hangs");
     }
     world_.timeline.RunFor(15);
-    if (!outputs_.empty() && ReadOutput() != outputs_.back()) world_.Fail("the result has changed since");
+    if (!outputs_.empty() && ReadRows(world_.store, out_) != outputs_.back())
+      world_.Fail("the result has changed since");
     world_.CrashAll();
     verdict_.failure = world_.failure();
     verdict_.digest = world_.timeline.digest();
@@ -109,7 +81,11 @@ class Solo {
     });
     add("w", [name](Runtime& runtime) { return MakeWorker(runtime, {{name + "c"}, 1, uint64_t{1} << 30}); });
     add("u", [this, name, &shell](Runtime& runtime) {
-      return std::make_unique<Command>(runtime, name + "c", shell.job.spec,
+      const Command::Line line{.spec = shell.job.spec,
+                               .coordinators = {name + "c"},
+                               .is_local = true,
+                               .patience_seconds = kUnlimited};
+      return std::make_unique<Command>(runtime, line,
                                        std::bind_front(&Solo::CheckEnd, this, std::ref(shell)));
     });
     KillAfter(shell, start);
@@ -132,36 +108,23 @@ class Solo {
     });
   }
 
-  Auditor::Answer ReadOutput() {
-    std::vector<std::string> files{out_};
-    if (const auto table = delta::ReadTable(world_.store, out_)) {
-      files.clear();
-      for (const delta::File& file : table->files) files.push_back(file.url);
-    }
-    std::vector<Match> rows;
-    for (const std::string& url : files) {
-      auto bytes = world_.store.Get(url);
-      if (!bytes) return std::nullopt;
-      std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(rows));
-    }
-    std::ranges::sort(rows);
-    return rows;
-  }
-
   void CheckOutput() {
-    const Auditor::Answer& rows = outputs_.emplace_back(ReadOutput());
+    const Auditor::Answer& rows = outputs_.emplace_back(ReadRows(world_.store, out_));
     if (!rows || std::ranges::count(shells_, rows, &Shell::answer) == 0) {
       world_.Fail("a reader sees something other than one job's whole result");
     }
   }
 
   void CheckEnd(Shell& shell, const Response& response) {
-    const auto is_twin = [&](const Shell& other) { return &other != &shell && other.job.id == shell.job.id; };
+    const std::set<Address>& enders = enders_[response.job().run_id()];
+    const auto has_ended_it = [&](const Shell& other) {
+      return &other != &shell && other.job.id == shell.job.id && enders.contains(other.nodes.front());
+    };
     // Either exits with 4, which only a twin that has ended the job and deleted its records may cause.
     const bool says_retry =
         response.job().ending_is_unknown() ||
         static_cast<ErrorKind>(response.job().failure().kind()) == ErrorKind::kUnavailable;
-    if (says_retry && std::ranges::any_of(shells_, is_twin)) {
+    if (says_retry && std::ranges::any_of(shells_, has_ended_it)) {
       return world_.timeline.After(0, [this, &shell] { Rerun(shell); });
     }
     const JobStatus::State state = response.has_job() ? response.job().state() : JobStatus::FAILED;
@@ -184,7 +147,8 @@ class Solo {
   double storm_seconds_ = dice_.LogReal(2, 20);
   std::string out_ = dice_.Pick({"/out/table", "/out/file.parquet"});
   std::deque<Shell> shells_;
-  std::vector<Auditor::Answer> outputs_;  // All that readers could see, in order.
+  std::vector<Auditor::Answer> outputs_;             // All that readers could see, in order.
+  std::map<std::string, std::set<Address>> enders_;  // Who has stored each run's ending.
   Verdict verdict_;
 };
 

@@ -82,22 +82,34 @@ std::shared_ptr<Store> StoreLink::Hold(const std::string& folder) {
   if (IsS3(folder)) return Store::Hold(folder);
   const auto view = std::make_shared<StoreLink>(*this);
   view->held_.clear();
-  view->held_ = {{folder, &view->StoreAt(folder)}};
+  view->held_ = {{Real(folder), &view->StoreAt(folder)}};
   return view->held_ == held_ ? Store::Hold(folder) : view;
 }
 
 WatchedStore& StoreLink::StoreAt(const std::string& url) const {
   for (const Mounts* mounts : std::array<const Mounts*, 3>{&held_, &machine_.mounts, &world_.mounts}) {
     for (const auto& [path, folder] : *mounts) {
-      if (IsWithin(url, path)) return *folder;
+      if (IsWithin(Real(url), path)) return *folder;
     }
   }
   const std::string& unmounted = machine_.defects.unmounted;
   return !unmounted.empty() && IsWithin(url, unmounted) ? *machine_.own_disk : world_.store;
 }
 
+std::filesystem::file_type StoreLink::TypeOf(const std::string& url) const {
+  using enum std::filesystem::file_type;
+  WatchedStore& store = StoreAt(url);
+  if (store.Stat(url)) return regular;
+  const auto lies_below = [&](const auto& each) { return IsWithin(each.first, url); };
+  const bool is_folder = std::ranges::any_of(world_.mounts, lies_below) ||
+                         std::ranges::any_of(world_.links, lies_below) || !store.List(url).empty();
+  return is_folder ? directory : not_found;
+}
+
 WatchedStore& StoreLink::Reach(std::string_view verb, const std::string& url, bool writes) {
-  const auto is_in = [&](const std::string& folder) { return !folder.empty() && IsWithin(url, folder); };
+  const auto is_in = [&](const std::string& folder) {
+    return !folder.empty() && IsWithin(Real(url), folder);
+  };
   const Defects& defects = machine_.defects;
   if (defects.refusal || is_in(defects.unmounted) || (writes && is_in(defects.read_only))) {
     world_.on_defect(machine_);
@@ -211,16 +223,21 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
 }
 
 std::vector<ObjectInfo> StoreLink::List(const std::string& folder) {
-  return Query("LIST", folder, 0, [&](Store& store) { return store.List(folder); });
+  const std::string real = Real(folder);
+  auto objects = Query("LIST", folder, 0, [&](Store& store) { return store.List(real); });
+  for (ObjectInfo& object : objects) object.url.replace(0, real.size(), folder);
+  return objects;
 }
 
 std::optional<ObjectInfo> StoreLink::Stat(const std::string& url) {
-  return Query("STAT", url, 0, [&](Store& store) { return store.Stat(url); });
+  auto object = Query("STAT", url, 0, [&](Store& store) { return store.Stat(Real(url)); });
+  if (object) object->url = url;
+  return object;
 }
 
 std::optional<std::string> StoreLink::Get(const std::string& url) {
   const uint64_t size = world_.store.Stat(url).value_or(ObjectInfo()).size;
-  return Query("GET", url, RealBytes(url, size, size), [&](Store& store) { return store.Get(url); });
+  return Query("GET", url, RealBytes(url, size, size), [&](Store& store) { return store.Get(Real(url)); });
 }
 
 void StoreLink::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
@@ -233,34 +250,38 @@ void StoreLink::Read(const ObjectInfo& object, uint64_t offset, std::span<char> 
   const uint64_t bytes = std::min<uint64_t>(out.size(), object.size - so_far);
   so_far += bytes;
   Query("READ", object.url, RealBytes(object.url, bytes, object.size), [&](Store& store) {
-    store.Read(object, offset, out);
+    ObjectInfo real = object;
+    real.url = Real(object.url);
+    store.Read(real, offset, out);
     return true;
   });
 }
 
 void StoreLink::Put(const std::string& url, std::string_view bytes) {
-  Change("PUT", url, bytes.size(), Putting(url, bytes));
+  Change("PUT", url, bytes.size(), Putting(Real(url), bytes));
 }
 
 void StoreLink::PutOnce(const std::string& url, std::string_view bytes) {
-  Change("PUT", url, bytes.size(), Putting(url, bytes), /*may_repeat=*/false);
+  Change("PUT", url, bytes.size(), Putting(Real(url), bytes), /*may_repeat=*/false);
 }
 
 bool StoreLink::PutIfAbsent(const std::string& url, std::string_view bytes) {
-  return Change("PUT-IF-ABSENT", url, bytes.size(),
-                [url, bytes = std::string(bytes)](Store& store) { return store.PutIfAbsent(url, bytes); });
+  return Change(
+      "PUT-IF-ABSENT", url, bytes.size(),
+      [url = Real(url), bytes = std::string(bytes)](Store& store) { return store.PutIfAbsent(url, bytes); });
 }
 
 std::unique_ptr<Upload> StoreLink::StartUpload(const std::string& url) {
   const auto put = [this, url, version = MemoryStore::VersionOf(Stat(url))](const std::string& bytes) {
-    return Change("PUT-IF-UNCHANGED", url, bytes.size(),
-                  [=](Store& store) { return MemoryStore::PutIfUnchanged(store, url, version, bytes); });
+    return Change("PUT-IF-UNCHANGED", url, bytes.size(), [=, url = Real(url)](Store& store) {
+      return MemoryStore::PutIfUnchanged(store, url, version, bytes);
+    });
   };
   return std::make_unique<MemoryStore::BufferedUpload>(url, put);
 }
 
 void StoreLink::Delete(const std::string& url) {
-  Change("DELETE", url, 0, [url](Store& store) {
+  Change("DELETE", url, 0, [url = Real(url)](Store& store) {
     store.Delete(url);
     return true;
   });

@@ -26,6 +26,9 @@ class StoreLink final : public Store {
   uint64_t TimesOverloaded() const override { return record_->times_overloaded; }
   std::string UnansweredUrl() const override;
 
+  // As this machine finds it, at once.
+  std::filesystem::file_type TypeOf(const std::string& url) const;
+
  private:
   // Of the process, whichever folders it holds.
   struct Record {
@@ -35,6 +38,7 @@ class StoreLink final : public Store {
     std::pair<std::string, double> unanswered;  // And when.
   };
 
+  std::string Real(const std::string& url) const { return Follow(world_.links, url); }
   WatchedStore& StoreAt(const std::string& url) const;
   // The store that this machine finds at `url`. Throws if it may not use it.
   WatchedStore& Reach(std::string_view verb, const std::string& url, bool writes);

@@ -17,17 +17,22 @@ bool IsDecisive(const std::string& url) {
 
 }  // namespace
 
-Upheavals::Upheavals(World& world, EndingAuditor& auditor, Stage stage)
+Upheavals::Upheavals(World& world, OutputJudge& auditor, Stage stage)
     : world_(world), dice_(world.dice), auditor_(auditor), stage_(std::move(stage)), output_(&NewFolder()) {
   world_.mounts = {{kStateUrl, &NewFolder()}, {kOutputsUrl, output_}};
 }
 
 WatchedStore& Upheavals::NewFolder() {
-  WatchedStore& folder = auditor_.NewFolder();
-  folder.watchers.emplace_back([this](const std::string& url, WatchedStore::Change /*change*/) {
-    if (!IsDecisive(url)) return;
+  WatchedStore& folder = world_.folders.emplace_back();
+  folder.watchers.emplace_back([this, &folder](const std::string& url, WatchedStore::Change change) {
+    try {
+      auditor_.OnChange(folder, url, change);
+    } catch (const std::exception& exception) {
+      world_.Fail(std::format("a reader fails after a change to {}: {}", url, exception.what()));
+    }
     for (const auto& ambush : ambushes_) {
-      if (--ambush->writes_left == 0 && ambush->step)
+      const bool counts = ambush->part.empty() ? IsDecisive(url) : absl::StrContains(url, ambush->part);
+      if (counts && --ambush->writes_left == 0 && ambush->step)
         world_.timeline.After(0, std::exchange(ambush->step, nullptr));
     }
   });
@@ -36,10 +41,18 @@ WatchedStore& Upheavals::NewFolder() {
 
 void Upheavals::Soon(double seconds, Step step) {
   const int writes = dice_.Chance(0.7) ? static_cast<int>(dice_.LogReal(1, 16)) : 0;
-  const auto ambush = ambushes_.emplace_back(std::make_shared<Ambush>(writes, std::move(step)));
-  world_.timeline.After(writes > 0 ? seconds : dice_.LogReal(seconds / 1000, seconds), [ambush] {
-    if (ambush->step) std::exchange(ambush->step, nullptr)();
-  });
+  LieInWait({writes, std::move(step)}, writes > 0 ? seconds : dice_.LogReal(seconds / 1000, seconds));
+}
+
+void Upheavals::After(const std::string& part, double seconds, Step step) {
+  LieInWait({dice_.Pick({1, 1, 2}), std::move(step), part}, seconds);
+}
+
+void Upheavals::LieInWait(Ambush ambush, double seconds) {
+  world_.timeline.After(seconds,
+                        [waiting = ambushes_.emplace_back(std::make_shared<Ambush>(std::move(ambush)))] {
+                          if (waiting->step) std::exchange(waiting->step, nullptr)();
+                        });
 }
 
 void Upheavals::Blow(const std::string& what) {
@@ -52,6 +65,7 @@ void Upheavals::Begin(Upheaval upheaval) {
   ++under_way_;
   Soon(10, [this, upheaval] {
     if (upheaval == kBareMount) return Flap(AnyMachines(), NewFolder(), dice_.Pick({1, 1, 3, 10}));
+    if (upheaval == kBareCluster) return Flap(stage_.cluster, NewFolder(), dice_.Pick({1, 1, 1, 3}));
     if (upheaval == kMove) return MoveAway();
     if (upheaval != kDeletion) return BackUp(upheaval != kRestoreOutput, upheaval != kRestoreState);
     auditor_.NoteDeleted();
@@ -135,7 +149,7 @@ void Upheavals::Restore(WatchedStore* state, const WatchedStore* source, Watched
   }
   // Answers that were on their way belong to the time before.
   world_.DropMessages();
-  auditor_.NoteRestore(state != nullptr, source, output);
+  stage_.on_restore(state != nullptr, source, output);
   world_.timeline.After(dice_.LogReal(0.1, 3), [this, stopped] {
     for (const Address& node : stopped) world_.Start(node);
     stage_.rerun_commands();
@@ -177,7 +191,7 @@ void Upheavals::Flap(const std::vector<Address>& machines, WatchedStore& bare, i
   for (const Address& machine : machines) world_.at(machine).mounts[kOutputsUrl] = &bare;
   Blow(machines.front() + " has a bare mount point");
   const Step mount = [=, this, &bare] {
-    for (const Address& machine : machines) world_.at(machine).mounts.clear();
+    for (const Address& machine : machines) world_.at(machine).mounts.erase(kOutputsUrl);
     auditor_.NoteShown();
     Blow(machines.front() + " has its share");
     Soon(0.5, [=, this, &bare] { Flap(machines, bare, times - 1); });

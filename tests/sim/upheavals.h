@@ -7,12 +7,19 @@
 #include <string>
 #include <vector>
 
-#include "sim/ending_auditor.h"
+#include "sim/judge.h"
 
 namespace nearjoin::sim {
 
-enum class Upheaval : uint8_t { kRestoreState, kRestoreOutput, kRestoreBoth, kMove, kDeletion, kBareMount };
-inline constexpr int kUpheavals = 6;
+enum class Upheaval : uint8_t {
+  kRestoreState,
+  kRestoreOutput,
+  kRestoreBoth,
+  kMove,
+  kDeletion,
+  kBareMount,
+  kBareCluster
+};
 
 class Upheavals {
  public:
@@ -26,16 +33,20 @@ class Upheavals {
     Step on_blow;
     // It must start those commands again that should go on.
     Step rerun_commands;
+    // Once the copies are in place. `copy` is that of the output `source`, and null if that is not restored.
+    std::function<void(bool of_state, const WatchedStore* source, WatchedStore* copy)> on_restore;
   };
 
   // Mounts the state and the output.
-  Upheavals(World& world, EndingAuditor& auditor, Stage stage);
+  Upheavals(World& world, OutputJudge& auditor, Stage stage);
 
   void Begin(Upheaval upheaval);
   // Then every machine finds the same output, for good.
   bool are_over() const { return under_way_ == 0; }
   // Takes the step just after one of the next writes that decide a job's fate, or else within `seconds`.
   void Soon(double seconds, Step step);
+  // The same for one of the next writes with `part` in its URL.
+  void After(const std::string& part, double seconds, Step step);
 
  private:
   struct Copy {
@@ -47,9 +58,11 @@ class Upheavals {
   struct Ambush {
     int writes_left;
     Step step;
+    std::string part;
   };
 
   WatchedStore& NewFolder();
+  void LieInWait(Ambush ambush, double seconds);
   void Blow(const std::string& what);
   void BackUp(bool restores_state, bool restores_output);
   // The last comes first. Like `cp`, it lists each folder as it gets there, and skips what has vanished.
@@ -64,7 +77,7 @@ class Upheavals {
 
   World& world_;
   Dice& dice_;
-  EndingAuditor& auditor_;
+  OutputJudge& auditor_;
   Stage stage_;
   WatchedStore* output_;  // Wherever it is.
   int moves_ = 0;         // That are not yet undone.

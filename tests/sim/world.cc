@@ -60,13 +60,13 @@ World::~World() {
   timeline.Clear();
 }
 
-void World::Add(Machine machine, double start_seconds) {
+void World::Add(Machine machine, std::optional<double> start_seconds) {
   const Address address = machine.address;
   machine.uplink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
   machine.downlink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
   machine.own_disk = std::make_unique<WatchedStore>();
   machines_.emplace(address, std::move(machine));
-  timeline.After(start_seconds, [this, address] { Start(address); });
+  if (start_seconds) timeline.After(*start_seconds, [this, address] { Start(address); });
 }
 
 void World::Start(const Address& address) {

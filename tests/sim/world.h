@@ -14,6 +14,7 @@
 #include "cluster/runtime.h"
 #include "sim/dice.h"
 #include "sim/link.h"
+#include "sim/links.h"
 #include "sim/timeline.h"
 #include "support/memory_store.h"
 
@@ -154,7 +155,8 @@ class World {
   World(uint64_t seed, std::ostream* trace);
   ~World();
 
-  void Add(Machine machine, double start_seconds);
+  // Without a time, it waits to be started.
+  void Add(Machine machine, std::optional<double> start_seconds);
   Machine& at(const Address& address) { return machines_.at(address); }
   // Each does nothing where it does not apply.
   void Start(const Address& address);
@@ -190,6 +192,7 @@ class World {
   WatchedStore nowhere;             // It stays empty.
   std::list<WatchedStore> folders;  // That can be mounted.
   Mounts mounts;
+  Links links;
   std::string read_only;  // A folder that takes no machine's writes.
   Link store_link{timeline, weather.store_bytes_per_second};
   Link slow_shard{timeline, weather.slow_shard_bytes_per_second};
