@@ -167,6 +167,10 @@ void RunDigest(ResultSettings& settings, Console& console) {
                                    settings.share);
   Sums sums = SumsOf(tools::DigestResult(result, pool));
   if (!spec.queries().url().empty()) {
+    if (tools::IsOfDedup(result)) {
+      throw Error(ErrorKind::kUsage, "--queries checks ranks, and a deduplication has none",
+                  "`nearjoin verify --table` checks that each row is there once");
+    }
     const tools::Digest full = tools::DigestOfFullResult(*store, spec, settings.share, pool);
     sums.insert({{"queries", full.rows / spec.k()}, {"full_rows", full.rows}, {"full_ranks", full.of_ranks}});
   }
@@ -174,18 +178,28 @@ void RunDigest(ResultSettings& settings, Console& console) {
   PrintPart("digest", spec, result.identity(), settings.share, sums, console);
 }
 
+// Pairs of several partitions would stand in for each other.
+tools::PinnedResult PinOnePartition(Store& store, const std::string& url, const OutputPartition& partition,
+                                    bool may_be_alone) {
+  const auto table = store.Stat(url) ? std::nullopt : delta::ReadTable(store, url);
+  if (table && partition.key().empty() &&
+      std::ranges::adjacent_find(table->files, std::ranges::not_equal_to(), &delta::File::partition_values) !=
+          table->files.end()) {
+    throw Error(ErrorKind::kUsage, std::format("{} has several partitions, and a recall is that of one", url),
+                std::format("give --partition {}=VALUE", table->partition_columns.front()));
+  }
+  const bool is_alone = may_be_alone && (!table || table->partition_columns.empty());
+  return tools::PinResult(store, url, is_alone ? OutputPartition() : partition);
+}
+
 void RunRecall(ResultSettings& settings, Console& console) {
   const JobSpec& spec = settings.spec;
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
-  const tools::ResultReader result(*store, tools::PinResult(*store, spec.out(), spec.partition()),
-                                   settings.share);
-  // The exact result may be of that one partition, or have others too.
-  const auto table = store->Stat(settings.exact) ? std::nullopt : delta::ReadTable(*store, settings.exact);
-  const bool has_partitions = table && !table->partition_columns.empty();
+  const tools::ResultReader result(
+      *store, PinOnePartition(*store, spec.out(), spec.partition(), /*may_be_alone=*/false), settings.share);
   const tools::ResultReader exact(
-      *store,
-      tools::PinResult(*store, settings.exact, has_partitions ? spec.partition() : OutputPartition()));
+      *store, PinOnePartition(*store, settings.exact, spec.partition(), /*may_be_alone=*/true));
   const tools::Overlap overlap = tools::CountOverlap(result, exact, pool);
   const Sums sums{{"exact_rows", settings.share.part == 0 ? overlap.exact_rows : 0},
                   {"found_rows", overlap.found_rows}};

@@ -29,6 +29,23 @@ void AddToBest(Match match, const Before& before, size_t k, std::vector<Match>& 
   if (best.size() > k) best.pop_back();
 }
 
+SampledQuery QueryAt(const Rows& rows, const RowKeys& keys, size_t row) {
+  SampledQuery query{Id::At(*rows.batch->column(Rows::kId), row), keys.match[row],
+                     Widened(rows.vectors().Slice(row, 1))};
+  for (const auto& column : keys.differ) query.differ_keys.push_back(column[row]);
+  return query;
+}
+
+bool MayMatch(const JobSpec& job, const SampledQuery& query, const BaseRows& base, size_t row) {
+  if (query.key == kNullKey || query.key != base.keys.match[row]) return false;
+  for (size_t column = 0; column < base.keys.differ.size(); ++column) {
+    const uint64_t own = query.differ_keys[column];
+    if (own != kNullKey && own == base.keys.differ[column][row]) return false;
+  }
+  const Id id = Id::At(*base.rows.batch->column(Rows::kId), row);
+  return !query.excluded.contains(id) && (!job.exclude_self() || query.id != id);
+}
+
 BruteForce::BruteForce(const JobSpec& job, const PlainCondition& condition,
                        const std::vector<SampledQuery>& queries, size_t dims)
     : job_(job),
@@ -51,18 +68,8 @@ BruteForce::BruteForce(const JobSpec& job, const PlainCondition& condition,
   of_condition_ = Concatenate(rows);
 }
 
-bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const {
-  if (queries_[query].key == kNullKey || queries_[query].key != base.keys.match[row]) return false;
-  for (size_t column = 0; column < base.keys.differ.size(); ++column) {
-    const uint64_t own = queries_[query].differ_keys[column];
-    if (own != kNullKey && own == base.keys.differ[column][row]) return false;
-  }
-  const Id id = Id::At(*base.rows.batch->column(Rows::kId), row);
-  return !queries_[query].excluded.contains(id) && (!job_.exclude_self() || queries_[query].id != id);
-}
-
 std::optional<double> BruteForce::Score(size_t query, const BaseRows& base, size_t row) const {
-  if (!MayMatch(query, base, row)) return std::nullopt;
+  if (!MayMatch(job_, queries_[query], base, row)) return std::nullopt;
   const double score =
       PlainScore(job_.metric(), queries_[query].vector, Widened(base.rows.vectors().Slice(row, 1)));
   if (!condition_.Passes(of_condition_, base.keys.of_condition, {{query}, {row}, {score}})[0])
@@ -98,7 +105,7 @@ void BruteForce::Add(const BaseRows& base) {
   }
   ScoredPairs pairs;
   const auto consider = [&](size_t query, size_t row, std::span<const double> vector) {
-    if (!MayMatch(query, base, row)) return;
+    if (!MayMatch(job_, queries_[query], base, row)) return;
     const double score = PlainScore(job_.metric(), queries_[query].vector, vector);
     if (!before_.IsBetter(worst[query], score)) pairs.Add(query, row, score);
   };

@@ -54,6 +54,11 @@ struct BaseRows {
   arrow::ArrayVector carried;
 };
 
+// Without its `of_condition`.
+SampledQuery QueryAt(const Rows& rows, const RowKeys& keys, size_t row);
+// By all rules on pairs but the condition.
+bool MayMatch(const JobSpec& job, const SampledQuery& query, const BaseRows& base, size_t row);
+
 class BruteForce {
  public:
   // The arguments outlive this.
@@ -73,7 +78,6 @@ class BruteForce {
     std::vector<Match> matches;
   };
 
-  bool MayMatch(size_t query, const BaseRows& base, size_t row) const;
   // Returns the query's k-th match afterwards, if it has as many.
   std::optional<Match> Offer(size_t query, Match match);
 

@@ -58,11 +58,6 @@ void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
 
 uint64_t Sum(std::span<const uint64_t> hashes) { return std::reduce(hashes.begin(), hashes.end()); }
 
-bool IsOfDedup(const ResultReader& result) {
-  return result.schema().GetFieldIndex(FixedColumns().verdict) < 0 &&
-         result.schema().GetFieldIndex(FixedColumns::OfDedup().verdict) >= 0;
-}
-
 std::vector<std::string> FixedColumnsOf(const ResultReader& result) {
   return (IsOfDedup(result) ? FixedColumns::OfDedup() : FixedColumns()).names();
 }
@@ -86,6 +81,11 @@ void ForEachPair(const ResultReader& result, Pool& pool,
 }
 
 }  // namespace
+
+bool IsOfDedup(const ResultReader& result) {
+  return result.schema().GetFieldIndex(FixedColumns().verdict) < 0 &&
+         result.schema().GetFieldIndex(FixedColumns::OfDedup().verdict) >= 0;
+}
 
 void Digest::Add(const Digest& more) {
   for (const auto sum : {&Digest::rows, &Digest::of_ranks, &Digest::without_scores, &Digest::with_scores})

@@ -44,4 +44,6 @@ struct Overlap {
 // ids.
 Overlap CountOverlap(const ResultReader& result, const ResultReader& exact, Pool& pool);
 
+bool IsOfDedup(const ResultReader& result);
+
 }  // namespace nearjoin::tools

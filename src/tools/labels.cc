@@ -1,8 +1,10 @@
 #include "tools/labels.h"
 
+#include <absl/strings/str_join.h>
 #include <arrow/scalar.h>
 #include <arrow/util/decimal.h>
 #include <arrow/util/string.h>
+#include <arrow/util/utf8.h>
 
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
@@ -15,6 +17,22 @@ namespace {
 std::optional<std::string_view> TextAt(const arrow::Array& ids, int64_t row) {
   if (!arrow::is_large_binary_like(ids.type_id())) return std::nullopt;
   return static_cast<const arrow::LargeBinaryArray&>(ids).GetView(row);
+}
+
+// Unequal values have unequal texts, which Arrow's own text of a list, or of bytes, does not promise.
+std::string Spelled(const arrow::Scalar& value) {
+  if (!value.is_valid) return "null";
+  std::vector<std::string> items;
+  if (const auto* list = dynamic_cast<const arrow::BaseListScalar*>(&value)) {
+    for (int64_t item = 0; item < list->value->length(); ++item)
+      items.push_back(Spelled(*Unwrap(list->value->GetScalar(item))));
+  } else if (const auto* fields = dynamic_cast<const arrow::StructScalar*>(&value)) {
+    for (const auto& field : fields->value) items.push_back(Spelled(*field));
+  } else {
+    const std::string text = value.ToString();
+    return arrow::util::ValidateUTF8(text) ? table::Quote(text) : arrow::HexEncode(text);
+  }
+  return "[" + absl::StrJoin(items, ", ") + "]";
 }
 
 }  // namespace
@@ -88,7 +106,8 @@ std::string ValuesAt(const arrow::ArrayVector& columns, int64_t row) {
   std::string text;
   for (const auto& column : columns) {
     text += text.empty() ? "" : ", ";
-    text += column->IsNull(row) ? "null" : table::Quote(Unwrap(column->GetScalar(row))->ToString());
+    const auto* texts = dynamic_cast<const arrow::StringViewArray*>(column.get());
+    text += texts != nullptr ? texts->GetString(row) : Spelled(*Unwrap(column->GetScalar(row)));
   }
   return text;
 }

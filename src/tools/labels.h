@@ -40,7 +40,8 @@ inline constexpr uint64_t kNullKey = 0;
 // They are its last, but for those `after` them.
 std::vector<uint64_t> KeysOf(const Rows& rows, int columns, int after = 0);
 
-// A row's values in these columns, as text.
+// A row's values in these columns, as text. Rows are never held as views, so a column of those has such
+// texts already.
 std::string ValuesAt(const arrow::ArrayVector& columns, int64_t row);
 
 }  // namespace nearjoin::tools

@@ -11,6 +11,17 @@ namespace nearjoin::tools {
 
 using table::Term;
 
+namespace {
+
+// Arrow sorts only the widest floats and decimals by their values.
+std::shared_ptr<arrow::Array> Sortable(const std::shared_ptr<arrow::Array>& column) {
+  if (const auto* decimal = dynamic_cast<const arrow::DecimalType*>(column->type().get()))
+    return Cast(column, arrow::decimal256(decimal->precision(), decimal->scale()));
+  return arrow::is_floating(column->type_id()) ? Cast(column, arrow::float64()) : column;
+}
+
+}  // namespace
+
 PlainCondition::PlainCondition(const JobSpec& job, const Snapshot& queries, const Snapshot& base)
     : first_columns_{Columns::OfQueries(job).of_condition.first, Columns::OfBase(job).of_condition.first},
       terms_(ConditionOf(job, queries, base)) {
@@ -22,8 +33,7 @@ Batch PlainCondition::ColumnsOf(Term::Side side, const Rows& rows) const {
   if (dedup_) {
     arrow::ArrayVector columns =
         KeepColumns(rows.batch, first_columns_[side], dedup_->prefer_size())->columns();
-    for (auto& column : columns)
-      column = arrow::is_floating(column->type_id()) ? Cast(column, arrow::float64()) : column;
+    std::ranges::transform(columns, columns.begin(), Sortable);
     columns.push_back(rows.batch->column(Rows::kId));
     return ToBatch(std::move(columns));
   }

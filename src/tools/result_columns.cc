@@ -11,6 +11,7 @@
 #include "plan/spec.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
+#include "tools/labels.h"
 
 namespace nearjoin::tools {
 namespace {
@@ -31,11 +32,10 @@ arrow::ArrayVector Held(const arrow::RecordBatch& batch, int first, int end) {
 // A result has no value that its column cannot hold, but an input's other rows may. Those keep their own
 // text.
 std::shared_ptr<arrow::Array> TextsInType(const arrow::Array& values, const table::TypePtr& type) {
-  arrow::LargeStringBuilder texts;
+  arrow::StringViewBuilder texts;
   for (int64_t row = 0; row < values.length(); ++row) {
     const auto own = values.Slice(row, 1);
-    const auto value = Unwrap(CastValues(*own, type).ValueOr(own)->GetScalar(0));
-    Check(value->is_valid ? texts.Append(value->ToString()) : texts.AppendNull());
+    Check(texts.Append(ValuesAt({CastValues(*own, type).ValueOr(own)}, 0)));
   }
   return Unwrap(texts.Finish());
 }

@@ -16,6 +16,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr uint64_t kMatchesThatCount = 1000;  // For the recall of one query.
+
 std::string Describe(const Match& match) {
   return std::format("base id {} with score {}{}{}", match.id.ToString(), match.score,
                      match.carried.empty() ? "" : " and values ", match.carried);
@@ -62,6 +64,17 @@ uint64_t JudgeApproximate(const JobSpec& job, const Answer& answer, Verdict& ver
     }
   }
   return found;
+}
+
+// A query's recall is between 0 and 1, so Hoeffding's bound holds for the mean of a sample.
+bool IsFarBelow(double mean, double asked, uint64_t queries) {
+  constexpr double kSlack = 0.03;  // The job's own estimate has an error too.
+  constexpr double kFalseAlarms = 1e-6;
+  const double least = asked - kSlack;
+  if (mean >= least) return false;
+  const auto term = [](double seen, double due) { return seen == 0 ? 0 : seen * std::log(seen / due); };
+  return static_cast<double>(queries) * (term(mean, least) + term(1 - mean, 1 - least)) >
+         -std::log(kFalseAlarms);
 }
 
 // Ids and values may be any bytes, and scores must keep their bits.
@@ -116,15 +129,28 @@ void Judge(const JobSpec& job, std::span<const Answer> answers, Verdict& verdict
   verdict.sampled_queries = answers.size();
   uint64_t wanted = 0;
   uint64_t found = 0;
+  // The job's promise is about the mean of the queries that have a neighbour.
+  uint64_t counted = 0;
+  double recalls = 0;
   for (const Answer& answer : answers) {
-    wanted += answer.truth.size();
-    if (job.approx()) {
-      found += JudgeApproximate(job, answer, verdict);
-    } else {
+    if (!job.approx()) {
       JudgeExact(answer, verdict);
+      continue;
     }
+    const uint64_t own = JudgeApproximate(job, answer, verdict);
+    wanted += answer.truth.size();
+    found += own;
+    if (answer.truth.empty()) continue;
+    ++counted;
+    const uint64_t due = std::min<uint64_t>(answer.truth.size(), kMatchesThatCount);
+    recalls += static_cast<double>(std::min(own, due)) / static_cast<double>(due);
   }
   if (job.approx()) verdict.recall = wanted == 0 ? 1 : static_cast<double>(found) / wanted;
+  const double mean = counted == 0 ? 1 : recalls / static_cast<double>(counted);
+  if (job.nprobe() == 0 && IsFarBelow(mean, job.recall(), counted)) {
+    verdict.AddFault(
+        std::format("the recall of {} sampled queries is {:.3f}, far below {}", counted, mean, job.recall()));
+  }
 }
 
 json FindingsToJson(const Findings& findings, bool names_all) {

@@ -1,5 +1,5 @@
 // Three passes, each in pieces: the queries, the result, the base. Between them a query costs 48 bytes.
-// Under options that forbid pairs, a fourth reads the result again.
+// Under options that forbid pairs, or to name a wrong id, a fourth reads the result again.
 #include "tools/verify.h"
 
 #include <absl/container/flat_hash_set.h>
@@ -15,6 +15,7 @@
 #include "base/hash.h"
 #include "partition/columns.h"
 #include "table/file/columns.h"
+#include "tools/audit.h"
 #include "tools/brute_force.h"
 #include "tools/pin.h"
 #include "tools/recorded_inputs.h"
@@ -53,7 +54,8 @@ class Verifier {
         queries_(std::move(tables.queries)),
         base_(std::move(tables.base)),
         columns_(job, result_.schema(), queries_, base_),
-        condition_(job, queries_, base_) {
+        condition_(job, queries_, base_),
+        audit_(job, condition_, share ? 0 : queries_.rows(), base_.rows(), queries_.dims()) {
     if (!share_ && (SkipsRows() || !job_.match_on().empty())) rules_.emplace(condition_);
     ReadQueries();
   }
@@ -62,7 +64,6 @@ class Verifier {
     ReadResult();
     ReadBase();
     CheckCounts();
-    if (rules_) CheckPairs();
     verdict_.queries = tallies_.size();
     Findings findings = TakeFindings();
     Judge(job_, findings.answers, findings.verdict);
@@ -72,7 +73,9 @@ class Verifier {
   Digest ReadResult() {
     Digest digest;
     result_.ForEachBatch(columns_.names(), pool_, [&](const arrow::RecordBatch& batch) {
-      CheckRows(columns_.Decode(batch));
+      const ResultRows rows = columns_.Decode(batch);
+      CheckRows(rows);
+      if (!share_) audit_.AddResult(rows);
       if (share_) digest.Add(DigestBatch(batch));
     });
     return digest;
@@ -104,15 +107,24 @@ class Verifier {
       if (sample_[query].vector.empty()) continue;
       Require(answer != given.end() && answer->query == sample_[query].id, "the answers of this sample");
       const auto& matches = answer++->matches;
-      for (const auto& [rank, match] : matches) Claim(query, rank, match.id.Tag(), match);
+      for (const auto& [rank, match] : matches) {
+        Claim(query, rank, match.id.Tag(), match);
+        audit_.AddMatch(sample_[query].id, match.score);
+      }
       if (matches.size() == job_.k()) sample_[query].worst_wanted = matches.rbegin()->second.score;
     }
   }
 
   void ReadBase() {
-    if (!job_.exclude().empty()) ReadExclusions();
+    ForEachExclusion([&](const auto& query_ids, const auto& base_ids) { Exclude(query_ids, base_ids); });
+    // A part of an exact check has not seen all matches, and brute force finds any copy for it.
+    if (!share_ || job_.approx()) audit_.ExpectCopies();
     BruteForce brute_force(job_, condition_, sample_, std::max(queries_.dims(), base_.dims()));
     ScanBase(brute_force);
+    if (audit_.has_lost_copies())
+      ForEachExclusion(
+          [&](const auto& query_ids, const auto& base_ids) { audit_.Exclude(query_ids, base_ids); });
+    if (rules_ || audit_.has_unknown_ids()) CheckPairs();
     std::unordered_map<std::string_view, uint64_t> numbers;
     for (const auto& file : pinned_.base().listing().files()) numbers.emplace(file.url(), numbers.size());
     for (size_t query = 0; query < sample_.size(); ++query) {
@@ -125,6 +137,7 @@ class Verifier {
 
   // With the answers of the sampled queries that are valid.
   Findings TakeFindings() {
+    if (verdict_.ok()) audit_.Report(verdict_);  // It would name most other faults a second time.
     Findings findings{std::move(verdict_)};
     for (size_t query = 0; query < sample_.size(); ++query) {
       if (!sample_[query].vector.empty())
@@ -174,13 +187,13 @@ class Verifier {
       const RowKeys keys = AllKeysOf(table::Term::kQuery, rows);
       if (rules_) rules_->AddQueries(*ids, keys);
       const arrow::ArrayVector carried = columns_.CarriedByQueries(rows);
+      audit_.AddQueries(rows, keys, carried);
       for (size_t row = 0; row < rows.size(); ++row) {
         const uint64_t position = rows.positions()[row];
         const auto sampled = SampleAt(position);
         tallies_[share_ ? *sampled : position] = {Id::TagAt(*ids, row), position, keys.match[row]};
         if (sampled) {
-          sample_[*sampled] = {Id::At(*ids, row), keys.match[row], Widened(rows.vectors().Slice(row, 1))};
-          for (const auto& column : keys.differ) sample_[*sampled].differ_keys.push_back(column[row]);
+          sample_[*sampled] = QueryAt(rows, keys, row);
           if (keys.of_condition)
             sample_[*sampled].of_condition = Take(keys.of_condition, ToArray(std::vector{row}));
           carried_[*sampled] = ValuesAt(carried, row);
@@ -200,22 +213,24 @@ class Verifier {
     }
   }
 
-  void ReadExclusions() {
-    exclusions_ = OpenSnapshotWithoutVectors(store_, pinned_.exclusions(), pool_);
-    ForEachRange(store_, exclusions_, pool_, [&](const Rows& rows) {
-      const auto query_ids = rows.batch->column(Rows::kId);
-      const auto base_ids =
-          Unwrap(CastValues(*rows.batch->column(Rows::kOthers),
-                            table::HeldIdType(*AttributeSchema(exclusions_)->field(1), job_.exclude())));
-      if (rules_) rules_->Exclude(*query_ids, *base_ids);
-      for (int64_t row = 0; row < base_ids->length(); ++row) {
-        const Tally* query = Find(Id::TagAt(*query_ids, row));
-        const auto sampled = query != nullptr ? SampleAt(query->position) : std::nullopt;
-        if (!sampled || base_ids->IsNull(row) || sample_[*sampled].id != Id::At(*query_ids, row)) continue;
-        const std::lock_guard lock(mutex_);
-        sample_[*sampled].excluded.insert(Id::At(*base_ids, row));
-      }
+  void ForEachExclusion(const std::function<void(const arrow::Array&, const arrow::Array&)>& visit) {
+    if (job_.exclude().empty()) return;
+    if (!exclusions_) exclusions_ = OpenSnapshotWithoutVectors(store_, pinned_.exclusions(), pool_);
+    ForEachRange(store_, *exclusions_, pool_, [&](const Rows& rows) {
+      const auto type = table::HeldIdType(*AttributeSchema(*exclusions_)->field(1), job_.exclude());
+      visit(*rows.batch->column(Rows::kId), *Unwrap(CastValues(*rows.batch->column(Rows::kOthers), type)));
     });
+  }
+
+  void Exclude(const arrow::Array& query_ids, const arrow::Array& base_ids) {
+    if (rules_) rules_->Exclude(query_ids, base_ids);
+    for (int64_t row = 0; row < base_ids.length(); ++row) {
+      const Tally* query = Find(Id::TagAt(query_ids, row));
+      const auto sampled = query != nullptr ? SampleAt(query->position) : std::nullopt;
+      if (!sampled || base_ids.IsNull(row) || sample_[*sampled].id != Id::At(query_ids, row)) continue;
+      const std::lock_guard lock(mutex_);
+      sample_[*sampled].excluded.insert(Id::At(base_ids, row));
+    }
   }
 
   std::optional<size_t> SampleAt(uint64_t position) const {
@@ -310,6 +325,7 @@ class Verifier {
       Increase<uint64_t>(verdict_.base_rows, rows.size());
       const BaseRows base{rows, AllKeysOf(table::Term::kBase, rows), columns_.CarriedByBase(rows)};
       brute_force.Add(base);
+      audit_.AddBase(base);
       const auto ids = rows.batch->column(Rows::kId);
       if (rules_) rules_->AddBase(*ids, base.keys);
       std::unordered_map<uint64_t, uint64_t> groups;
@@ -340,16 +356,19 @@ class Verifier {
   }
 
   void CheckPairs() {
-    rules_->Seal();
+    if (rules_) rules_->Seal();
     result_.ForEachBatch(columns_.names(), pool_, [&](const arrow::RecordBatch& batch) {
       const ResultRows rows = columns_.Decode(batch);
-      const std::vector<bool> allowed = rules_->Allowed(rows);
+      const std::vector<bool> allowed = rules_ ? rules_->Allowed(rows) : std::vector(rows.size(), true);
       for (int64_t row = 0; row < rows.size(); ++row) {
         if (rows.query_ids->IsNull(row) || rows.base_ids->IsNull(row)) continue;
         const Id query = Id::At(*rows.query_ids, row);
         const Id base = Id::At(*rows.base_ids, row);
-        if (!allowed[row])
+        if (audit_.IsUnknown(base.Tag())) {
+          Fault(query, std::format("has base id {}, which is not among the base's rows", base.ToString()));
+        } else if (!allowed[row]) {
           Fault(query, std::format("has base id {}, which the options do not allow", base.ToString()));
+        }
       }
       if (!job_.distinct_on().empty()) CheckGroups(rows);
     });
@@ -419,9 +438,10 @@ class Verifier {
   ResultReader result_;
   Snapshot queries_;
   Snapshot base_;
-  Snapshot exclusions_;
+  std::optional<Snapshot> exclusions_;
   ResultColumns columns_;
   PlainCondition condition_;
+  Audit audit_;
 
   std::vector<Tally> tallies_;                         // In order of tag.
   std::unordered_map<uint64_t, uint64_t> group_rows_;  // The base rows for each key that a query has.

@@ -13,8 +13,9 @@
 namespace nearjoin {
 
 // Checks the shape of every query's rows in `job.out()`, a Delta table or one file, and the answers of up to
-// `sample_size` queries, picked by `job.seed()`: bit for bit, or under `job.approx()` their scores.
-// A wrong result is a Verdict; it throws only for what cannot be read, or has changed since the join.
+// `sample_size` queries, picked by `job.seed()`: bit for bit, or under `job.approx()` their scores and
+// recall. Many more queries get an Audit. A wrong result is a Verdict; it throws only for what cannot be
+// read, or has changed since the join.
 tools::Verdict Verify(Store& store, const JobSpec& job, uint64_t sample_size, Pool& pool);
 
 // Checks only the sample, against a share of the base's files and of the result's, and opens few other files.

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from harness import INPUT, WRONG_RESULT
+from harness import INPUT, USAGE, WRONG_RESULT
 from oracle import make_table
 
 K = 4
@@ -163,6 +163,27 @@ def test_the_recall_of_one_partition_goes_by_that_partition_of_the_exact_result(
     nearjoin.run("join", *JOB, "--out", "alone")
     for exact in ("out", "alone"):
         assert nearjoin.json("recall", "out", "--exact", exact, "--partition", "day=1")["recall"] == 1
+    for result, exact in ("out", "out"), ("out", "alone"), ("alone", "out"):
+        assert "--partition day=" in nearjoin.run("recall", result, "--exact", exact, code=USAGE).stderr
+
+
+def test_a_partition_that_no_job_wrote_passes_no_check(nearjoin):
+    write_base(BASE)
+    for out, day, options in ("out", 1, []), ("out", 2, ["--min-score", 1]), ("exact", 2, ["--min-score", 1]):
+        nearjoin.run("join", *JOB, "--out", out, "--partition", f"day={day}", *options)
+    assert nearjoin.json("recall", "out", "--exact", "exact", "--partition", "day=2")["exact_rows"] == 0
+    assert nearjoin.json("digest", "out", "--partition", "day=2")["result_rows"] == 0
+    for check in (
+        ["recall", "out", "--exact", "exact"],
+        ["digest", "exact"],
+        ["verify", *JOB, "--out", "exact"],
+    ):
+        assert "no result for day=1" in nearjoin.run(*check, "--partition", "day=1", code=INPUT).stderr
+
+
+def test_a_deduplication_has_no_ranks_to_check(nearjoin):
+    nearjoin.run("dedup", "--table", "queries.parquet", "--min-score", 0.9, "--out", "out.parquet")
+    nearjoin.run("digest", "out.parquet", "--queries", "queries.parquet", "-k", 1, code=USAGE)
 
 
 def test_parts_do_not_blame_a_result_for_a_changed_base(nearjoin):
