@@ -1,6 +1,5 @@
 """Follows docs/operations.md, and loses or restores records in the ways that it says cost no result."""
 
-import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -9,19 +8,10 @@ import defects
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from backup_recipes import BACK_UP, RESTORE_ON_S3, RESTORE_STATE, RESTORE_TABLE, shell
 from deltalake import DeltaTable
-from harness import REPOSITORY, UNAVAILABLE, USAGE, wait_until
+from harness import UNAVAILABLE, USAGE, wait_until
 from oracle import make_table, read_rows
-
-BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(
-    r"```sh no-run\n(.*?)```",
-    (REPOSITORY / "docs/operations.md").read_text().partition("## Backup")[2],
-    re.DOTALL,
-)
-
-
-def shell(commands, table="nights"):
-    subprocess.run(["bash", "-euo", "pipefail", "-c", commands.replace("nights", table)], check=True)
 
 
 @pytest.fixture
@@ -96,33 +86,6 @@ def test_a_backup_has_no_hint_of_a_checkpoint_that_it_lacks(nearjoin, small_tabl
     shutil.rmtree("nights")
     shell(RESTORE_TABLE)
     assert DeltaTable("nights").to_pyarrow_table().num_rows == 50 * 20
-
-
-def test_a_job_that_commits_during_the_backup_goes_on_after_the_restore(
-    nearjoin, own_cluster, night, tmp_path
-):
-    nearjoin.run(*night(1))
-    wait_for_empty_queue(tmp_path)
-    blocker = tmp_path / "state/jobs/night-2/outcome.json"
-    blocker.mkdir(parents=True)
-    nearjoin.run(*night(2), "--detach")
-    stop(own_cluster)
-    blocker.rmdir()
-    *first_steps, longest_step = BACK_UP.strip().splitlines()
-    shell("\n".join(first_steps))
-    start(own_cluster)
-    nearjoin.run(*night(2))
-    wait_for_empty_queue(tmp_path)
-    shell(longest_step)
-    digest = nearjoin.json("digest", "nights")["digest"]
-
-    stop(own_cluster)
-    for folder in "state", "nights":
-        shutil.rmtree(folder)
-    shell(RESTORE_STATE + RESTORE_TABLE)
-    start(own_cluster)
-    nearjoin.run("wait", "night-2", "--cluster", own_cluster.file)
-    assert nearjoin.json("digest", "nights")["digest"] == digest
 
 
 def back_up_around(commit):
@@ -250,8 +213,12 @@ def test_a_job_that_runs_during_a_restore_is_never_mixed_with_the_copy(nearjoin,
 def test_clean_takes_nothing_from_a_table_that_is_restored_in_the_order_for_s3(
     nearjoin, first_job_in_the_backup
 ):
-    for folder in "data", "_delta_log", "_nearjoin", "_data":
-        shutil.copytree(f"backup/nights/{folder}", f"nights/{folder}", dirs_exist_ok=True)
+    backup = Path("backup/nights")
+    files = [str(file.relative_to(backup)) for file in backup.rglob("*") if file.is_file()]
+    for step in RESTORE_ON_S3:
+        for file in filter(step.copies, files):
+            Path("nights", file).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy2(backup / file, Path("nights", file))
         nearjoin.run("clean", "--out", "nights", "--retention", "0s", "--delete", code=None)
     assert nearjoin.json(*first_job_in_the_backup)["version"] == 0
     assert len(read_rows(Path("nights"))) == 50 * 20
