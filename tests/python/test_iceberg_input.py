@@ -193,6 +193,26 @@ def test_a_partition_column_that_a_file_lacks(tmp_path):
     assert_reads(table, ROWS.filter(IDS % 3 == 1), base_where="shop = 1")
 
 
+def test_a_filter_on_an_added_column_gives_the_scans_rows_or_is_refused(tmp_path):
+    table = new_table(tmp_path, ROWS.schema)
+    table.append(ROWS[:100])
+    table.update_schema().add_column("status", types.StringType()).commit()
+    table.append(ROWS[100:130].append_column("status", [["banned", "fine", None] * 10]))
+    unsure = [
+        "status != 'banned'",
+        "NOT status = 'banned'",
+        "status NOT LIKE 'b%'",
+        "NOT (status < 'c' OR id = 5)",
+    ]
+    for condition in unsure:
+        with pytest.raises(nearjoin.UsageError, match="only in the files that lack"):
+            nearjoin.join(table.scan(condition), QUERIES)
+    sure = ["status = 'fine'", "status NOT IN ('banned', 'gone')", "NOT status != 'fine'", "id != 5"]
+    ways = ["({}) OR status IS NULL", "({}) AND status IS NOT NULL", "({}) AND id >= 100"]
+    for scan in map(table.scan, sure + [way.format(condition) for way in ways for condition in unsure]):
+        assert_reads(scan.select("id", "vector"), scan.to_arrow().select(["id"]))
+
+
 def test_a_scan_keeps_its_filter(tmp_path):
     numbers = pa.array(np.where(IDS % 5 == 0, np.nan, IDS % 5), mask=IDS % 5 == 4)
     words = pa.array(np.array(["a", "ab", "ab'c", "ac", "\ud7ffa", "\U0010ffffa", None], object)[IDS % 7])

@@ -3,10 +3,11 @@
 import base64
 import json
 from collections.abc import Mapping, Sequence
+from operator import methodcaller
 from typing import Any, NamedTuple
 
 from pyiceberg.expressions import AlwaysTrue
-from pyiceberg.expressions.visitors import bind
+from pyiceberg.expressions.visitors import bind, extract_field_ids
 from pyiceberg.table import DataScan
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import BinaryType, FixedType
@@ -15,7 +16,7 @@ from nearjoin._errors import UsageError
 from nearjoin._iceberg.columns import declare, paths
 from nearjoin._iceberg.files import PlannedFile, plan_files
 from nearjoin._iceberg.places import COPY_HINT, ON_S3, place
-from nearjoin._iceberg.values import as_condition, as_text
+from nearjoin._iceberg.values import as_condition, as_text, differs_without
 
 NO_SNAPSHOT = -1
 BY_FIELD_ID = 2  # The program's number for this way of finding columns.
@@ -43,6 +44,7 @@ def plan_scan(scan: Any, name: str, snapshot_id: int | None) -> PlannedScan:
     condition = _translate_filter(scan, fields)
     choice = [f"{key}={value}" for key in CHOICES if (value := getattr(scan, key, None))]
     listing = _listing(scan, fields, files := plan_files(scan, name))
+    _refuse_unsure_nulls(scan, files)
     return PlannedScan(
         place(scan.table_metadata.location),
         " ".join([*choice, *sorted(scan.selected_fields)]),
@@ -89,6 +91,30 @@ def _translate_filter(scan: Any, fields: dict[int, Any]) -> str | None:
 
     test = bind(latest, scan.row_filter, scan.case_sensitive)
     return None if test == AlwaysTrue() else as_condition(test, name_of)
+
+
+def _refuse_unsure_nulls(scan: Any, files: Sequence[PlannedFile]) -> None:
+    """The program cannot tell a file's own nulls from those of a column that it lacks, as a scan does."""
+    metadata = scan.table_metadata
+    test = bind(metadata.schema(), scan.row_filter, scan.case_sensitive)
+    # Files that were added by their names may lack any column.
+    may_be_absent = {
+        number
+        for number in extract_field_ids(test)
+        if metadata.schema().find_field(number).initial_default is None
+        and (
+            metadata.name_mapping()
+            or not all(map(methodcaller("find_column_name", number), metadata.schemas))
+        )
+    }
+    counted = ({*(file.data.column_sizes or ()), *(file.data.value_counts or ())} for file in files)
+    for absent in {frozenset(may_be_absent - each) for each in counted} if may_be_absent else ():
+        if any(differs_without(test, some) for some in [absent, *([number] for number in absent)]):
+            names = ", ".join(sorted(map(metadata.schema().find_column_name, absent)))
+            raise UsageError(
+                f"a scan's filter passes nulls in {names} only in the files that lack the column",
+                "say which you mean, with OR ... IS NULL or with AND ... IS NOT NULL",
+            )
 
 
 def _listing(scan: Any, fields: Mapping[int, Any], files: Sequence[PlannedFile]) -> dict[str, object]:

@@ -2,7 +2,8 @@
 
 import math
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from enum import IntEnum
 from typing import Any
 from uuid import UUID
 
@@ -36,6 +37,8 @@ TESTS: dict[type, str] = {
     ex.BoundIn: "({0} IS NOT NULL AND {0} IN ({1}))",
     ex.BoundNotIn: "({0} IS NULL OR {0} NOT IN ({1}))",
 }
+SURE_OF_NULL = (ex.BoundIsNull, ex.BoundNotNull, ex.BoundIn, ex.BoundNotIn)
+TRUE_OF_NULL = (ex.BoundIsNull, ex.BoundNotIn, ex.BoundNotEqualTo, ex.BoundNotNaN, ex.BoundNotStartsWith)
 
 
 def as_text(value: Any, kind: Any) -> str:
@@ -76,6 +79,35 @@ def as_condition(test: Any, name_of: Callable[[Any], str]) -> str:
     return TESTS[type(test)].format(
         column, ", ".join(sorted(_literal(each.value, field) for each in literals))
     )
+
+
+class _Truth(IntEnum):
+    """Of a filter on a file that lacks some columns. AND and OR keep the higher of the two in the middle."""
+
+    FALSE = 0
+    AS_IN_SQL = 1
+    OTHER = 2
+    TRUE = 3
+
+
+def differs_without(test: Any, absent: Collection[int]) -> bool:
+    """For a column that a file lacks, a scan is sure that the null is unequal to any value. SQL is not."""
+    return _truth(test, absent, is_negated=False) == _Truth.OTHER
+
+
+def _truth(test: Any, absent: Collection[int], is_negated: bool) -> _Truth:
+    if isinstance(test, ex.Not):
+        return _truth(test.child, absent, not is_negated)
+    if isinstance(test, ex.And | ex.Or):
+        both = {_truth(part, absent, is_negated) for part in (test.left, test.right)}
+        is_and = isinstance(test, ex.And) != is_negated
+        decisive, neutral = (_Truth.FALSE, _Truth.TRUE) if is_and else (_Truth.TRUE, _Truth.FALSE)
+        return decisive if decisive in both else max(both - {neutral}, default=neutral)
+    if not hasattr(test, "term") or test.term.ref().field.field_id not in absent:
+        return _Truth.AS_IN_SQL
+    if isinstance(test, TRUE_OF_NULL) == is_negated:
+        return _Truth.FALSE
+    return _Truth.TRUE if isinstance(test, SURE_OF_NULL) else _Truth.OTHER
 
 
 def _starts_with(column: str, prefix: Any, field: Any) -> str:
