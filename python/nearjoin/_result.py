@@ -185,9 +185,12 @@ class Result:
         return self.to_arrow().__arrow_c_stream__(requested_schema)
 
     def __len__(self) -> int:
-        return int(self.report["result_rows"])
+        rows = self.report["result_rows"]
+        return len(self.to_arrow()) if rows is None else int(rows)
 
     def __repr__(self) -> str:
+        if self.report["result_rows"] is None:
+            return "<nearjoin.Result: its report is gone>"
         return f"<nearjoin.Result: {len(self):,} rows for {self.report['queries']:,} queries>"
 
 
