@@ -1,4 +1,4 @@
-# One identity for a job
+# One identity for a job (overruled in part: [each node checks the encryption](bugs/a-clusters-nodes-ignored-a-catalogs-encryption.md))
 
 ## The problem
 

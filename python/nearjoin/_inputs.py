@@ -23,7 +23,7 @@ from nearjoin._frames import (
     require_bare_vectors,
 )
 from nearjoin._iceberg.places import is_read_in_place, is_table
-from nearjoin._iceberg.settings import encryption_of, s3_environment
+from nearjoin._iceberg.settings import encryption_variables, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
 from nearjoin._spent import refusing_spent
@@ -128,9 +128,9 @@ def _locate(arguments: Mapping[str, Any]) -> tuple[dict[str, Any], list[Any]]:
 def _reach_s3(arguments: Mapping[str, Any], on_s3: list[Any]) -> dict[str, object]:
     """A cluster's nodes have their own settings."""
     tables = [arguments.get(name) for name in (*TABLES, "out", "index")]
-    on_cluster = arguments.get("cluster") is not None
-    encryption = encryption_of(arguments.get("out"), on_cluster)
-    return {} if on_cluster else {"environment": s3_environment(tables, on_s3) | encryption}
+    if arguments.get("cluster") is not None:
+        return {}
+    return {"environment": s3_environment(tables, on_s3) | encryption_variables(arguments.get("out"))}
 
 
 def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[str, object], bool]:

@@ -11,6 +11,7 @@
 
 #include "ivf/sizing.h"
 #include "plan/folders.h"
+#include "store/s3_settings.h"
 #include "table/filter/pair_clauses.h"
 
 namespace nearjoin {
@@ -137,6 +138,17 @@ void ValidateSpec(const JobSpec& spec) {
 void ValidateK(uint64_t k) {
   Refuse(k < 1 || k > kMaxK, std::format("-k must be from 1 to {}, not {}", kMaxK, k),
          "under a threshold, -k all gives every match");
+}
+
+void RequireEncryption(const IcebergTable& table) {
+  if (table.encryption().empty()) return;
+  const S3Settings own = FindS3Settings();
+  const std::string& key = table.kms_key();
+  Refuse(
+      own.encryption != table.encryption() || (!key.empty() && own.kms_key != key),
+      std::format("the catalog of {} asks for an encryption that a node does not write with", table.name()),
+      std::format("set NEARJOIN_S3_ENCRYPTION={}{}{} on every node", table.encryption(),
+                  key.empty() ? "" : " and NEARJOIN_S3_KMS_KEY=", key));
 }
 
 void ValidateJobId(const std::string& job_id) {

@@ -31,6 +31,8 @@ struct FixedColumns {
 void ValidateSpec(const JobSpec& spec);
 void ValidateK(uint64_t k);  // As a number.
 void ValidateJobId(const std::string& job_id);
+// Each node calls it before it writes rows or their bounds, since it encrypts by its own settings.
+void RequireEncryption(const IcebergTable& table);
 
 // The join of the base with itself that deduplicates it. Each row gets its best earlier match, or nulls.
 JobSpec AsDedup(JobSpec spec);

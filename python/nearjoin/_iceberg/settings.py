@@ -51,26 +51,25 @@ def s3_environment(tables: Iterable[Any], with_files_on_s3: Collection[Any] = ()
     return {}
 
 
-def encryption_of(out: Any, on_cluster: bool) -> dict[str, str]:
-    """The variables by which the program encrypts as the catalog of `out` asks."""
+def encryption_of(out: Any) -> tuple[str, str]:
+    """The kind and the key that the catalog of `out` asks for. Each is empty if any will do."""
     if not (is_table(out) and _is_on_s3(out)):
-        return {}
+        return "", ""
     properties = out.io.properties
     javas = properties.get("s3.sse.type", "none").lower()
     kind = properties.get("s3.server-side-encryption") or JAVAS_ENCRYPTIONS.get(javas, javas)
     key = properties.get("s3.sse-kms-key-id") or (properties.get("s3.sse.key") if "kms" in javas else "")
-    if not (kind := kind or (key and "aws:kms")):
-        return {}
+    kind = kind or (key and "aws:kms") or ""
     if kind not in JAVAS_ENCRYPTIONS.values():
         raise UsageError(f"the catalog of out asks for the encryption {kind!r}, which nearjoin cannot write")
-    variables = {ENCRYPTION: kind, KMS_KEY: key or (os.environ.get(KMS_KEY, "") if "kms" in kind else "")}
-    if on_cluster and any(os.environ.get(name, "") != value for name, value in variables.items()):
-        raise UsageError(
-            "the catalog of out asks for encryption, but a cluster's nodes write by their own settings",
-            f"set {' and '.join(f'{name}={value}' for name, value in variables.items() if value)} "
-            "on every node, and here to confirm it",
-        )
-    return variables
+    return kind, key or ""
+
+
+def encryption_variables(out: Any) -> dict[str, str]:
+    """For a job without a cluster."""
+    kind, key = encryption_of(out)
+    usual_key = os.environ.get(KMS_KEY, "") if "kms" in kind else ""
+    return {ENCRYPTION: kind, KMS_KEY: key or usual_key} if kind else {}
 
 
 def with_keys_of_profile(properties: Mapping[str, str], location: str) -> dict[str, Any]:

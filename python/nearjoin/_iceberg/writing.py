@@ -20,6 +20,7 @@ from nearjoin._iceberg.folders import current_folder, earlier_folders, folder_at
 from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
 from nearjoin._iceberg.places import metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
+from nearjoin._iceberg.settings import encryption_of
 from nearjoin._iceberg.syncing import sync
 from nearjoin._iceberg.units import columns_with_units
 from nearjoin._options import as_arguments
@@ -54,6 +55,7 @@ class IcebergOutput:
                     f"{name_of(self._callers_table)} is both out and {name}",
                     "write the result somewhere else",
                 )
+        encryption, kms_key = encryption_of(self._callers_table)
         with self._catalog_errors():
             table = self._load()
             require_result_table(table, is_dedup="table" in inputs)
@@ -68,6 +70,8 @@ class IcebergOutput:
             "name": name_of(table),
             "columns": base64.b64encode(columns_with_units(table).serialize()).decode(),
             "last_field_id": table.metadata.last_column_id,
+            "encryption": encryption,
+            "kms_key": kms_key,
         }
         return {"out": folder, "out_table": json.dumps(described), "partition": partition and partition.label}
 

@@ -11,6 +11,7 @@
 #include "job/ledger.h"
 #include "job/opening.h"
 #include "plan/folders.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/planner.h"
 #include "store/url.h"
@@ -127,6 +128,7 @@ Detached WorkerJob::CheckStores() {
     const std::string& state_url = work->plan().state_url();
     auto identity = IsS3(state_url) ? std::nullopt : store.Get(IdentityUrl(state_url));
     RequireSharedStores(store, work->plan());
+    RequireEncryption(work->plan().spec().iceberg());
     return identity;
   };
   const auto identity = co_await scope_.Persist(check, context_.OnError());
