@@ -12,6 +12,7 @@ using Features = std::set<std::string>;
 // From these versions on, a protocol lists its features. Below them, the version implies the list.
 constexpr uint64_t kListingReader = 3;
 constexpr uint64_t kListingWriter = 7;
+constexpr const char* kHiddenRows = "nearjoinHiddenRows";
 
 Features ReaderFeatures(const Json& protocol) {
   const uint64_t version = Count(protocol.at("minReaderVersion"));
@@ -57,7 +58,7 @@ std::string MappingMode(const State& state) {
 // These ask nothing of a writer that replaces every file and the schema, unless a property says so.
 bool CanWrite(const std::string& feature, const State& state) {
   static const Features kKnown = {"appendOnly",       "invariants",      "checkConstraints", "changeDataFeed",
-                                  "generatedColumns", "identityColumns", "domainMetadata"};
+                                  "generatedColumns", "identityColumns", "domainMetadata",   kHiddenRows};
   if (feature == "columnMapping") return MappingMode(state) == "none";
   return kKnown.contains(feature) || IsHarmless(feature);
 }
@@ -113,6 +114,13 @@ Json WithFeature(const Json& protocol, const std::string& feature) {
           {"minWriterVersion", kListingWriter},
           {"readerFeatures", reader},
           {"writerFeatures", writer}};
+}
+
+Json GuardingHiddenRows(Json protocol, bool hides_rows) {
+  Features writer = WriterFeatures(protocol);
+  if (hides_rows ? writer.insert(kHiddenRows).second : writer.erase(kHiddenRows) > 0)
+    protocol["writerFeatures"] = writer;
+  return protocol;
 }
 
 }  // namespace nearjoin::delta

@@ -21,5 +21,8 @@ bool CanCheckpoint(const State& state);
 Json PlainProtocol();
 // `protocol`, raised if need be to include a feature that binds readers and writers.
 Json WithFeature(const Json& protocol, const std::string& feature);
+// `protocol` with a writer feature that only nearjoin knows, or without it if the version hides no rows.
+// Another writer's compaction may bring such rows back, and the feature makes it refuse.
+Json GuardingHiddenRows(Json protocol, bool hides_rows);
 
 }  // namespace nearjoin::delta

@@ -1,5 +1,6 @@
 #include "index/index_planner.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -92,6 +93,12 @@ bool AllowsDeletionVectors(const delta::Table& table) {
   return chosen != table.properties.end() && absl::EqualsIgnoreCase(chosen->second, "true");
 }
 
+// polars finds no deletion vector below a path that a URL must escape, and then shows the hidden rows.
+bool NeedsNoEscapes(std::string_view url) {
+  return std::ranges::all_of(
+      url, [](char c) { return absl::ascii_isalnum(c) || absl::StrContains("/_.-:=+@,", c); });
+}
+
 // The bytes of the largest run when the runs were cut. One huge value can make it far larger than the others.
 uint64_t LargestCutBytes(const Plan& plan, const IndexManifest& manifest, const IndexInput& earlier) {
   return manifest.has_largest_cut_bytes() ? manifest.largest_cut_bytes()
@@ -157,7 +164,8 @@ bool MatchingPays(const Snapshot& base, const IndexPlan& index) {
 void Economize(const Plan& plan, const StoredIndex& earlier, IndexPlan& index) {
   const double changed = static_cast<double>(std::max(index.new_rows(), index.dropped_rows())) /
                          std::max<double>(RowsToRead(plan.base()), 1);
-  index.set_hides_rows(plan.spec().deletion_vectors() || AllowsDeletionVectors(earlier.table));
+  index.set_hides_rows((plan.spec().deletion_vectors() || AllowsDeletionVectors(earlier.table)) &&
+                       NeedsNoEscapes(plan.spec().out()));
   index.set_matches_rows(MatchingPays(plan.base(), index));
   index.set_keeps_lists(changed <= kMostUnsampledChange && earlier.manifest.drift() < 1);
   if (index.keeps_lists() && (changed > 0 || earlier.manifest.has_drift()))
