@@ -2,10 +2,12 @@
 
 import copy
 import re
+from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
+from harness import Cluster
 from iceberg_tables import new_table, on_minio
 from minio import Minio
 from neighbours import BASE, QUERIES, assert_nearest
@@ -14,6 +16,7 @@ from rest_catalog import through_rest
 from s3_front import s3_front
 
 import nearjoin
+from tests.e2e.conftest import isolated_nearjoin
 
 ENCRYPTION = "x-amz-server-side-encryption"
 KMS_KEY = f"{ENCRYPTION}-aws-kms-key-id"
@@ -145,13 +148,47 @@ def test_a_result_is_encrypted_as_its_catalog_asks(lake, monkeypatch, settings):
     assert {(headers[ENCRYPTION], headers[KMS_KEY]) for headers in parts} == {("aws:kms", "alias/lake")}
 
 
-def test_a_cluster_writes_for_such_a_catalog_only_with_its_encryption(lake, monkeypatch, tmp_path):
-    items, out = lake.table("items", {}), lake.table("out", {"s3.server-side-encryption": "AES256"})
-    with pytest.raises(nearjoin.UsageError, match="NEARJOIN_S3_ENCRYPTION=AES256 on every node"):
-        nearjoin.submit(items, items, out=out, cluster=tmp_path / "no cluster")
-    monkeypatch.setenv("NEARJOIN_S3_ENCRYPTION", "AES256")
-    with nearjoin.local_cluster(1, threads=1) as cluster:
-        assert_nearest(nearjoin.join(QUERIES, items, out=out, cluster=cluster))
+KMS = {"NEARJOIN_S3_ENCRYPTION": "aws:kms", "NEARJOIN_S3_KMS_KEY": "alias/lake"}
+NO_KMS = dict.fromkeys(KMS, "")
+
+
+@pytest.mark.parametrize(
+    ("leader", "workers"),
+    [
+        (KMS, [KMS]),
+        (KMS, [NO_KMS, KMS]),
+        (KMS, [NO_KMS]),
+        (KMS, [KMS | {"NEARJOIN_S3_KMS_KEY": "alias/other"}]),
+    ],
+    ids=["all", "one worker of two", "no worker", "another key"],
+)
+def test_no_node_writes_without_the_encryption_of_the_catalog(
+    lake, monkeypatch, tmp_path_factory, leader, workers
+):
+    asked = {"s3.server-side-encryption": "aws:kms", "s3.sse-kms-key-id": "alias/lake"}
+    items, out = lake.table("items", lake.front), lake.table("out", lake.front | asked)
+    for name, value in KMS.items():
+        monkeypatch.setenv(name, value)
+    with ExitStack() as stack:
+        program = stack.enter_context(contextmanager(isolated_nearjoin)(tmp_path_factory))
+        cluster = Cluster(
+            program, tmp_path_factory.mktemp("cluster"), len(workers), "--threads", 1, env=leader
+        )
+        stack.callback(cluster.down)
+        for worker, own in zip(cluster.workers, workers, strict=True):
+            cluster.kill(worker)
+            worker["env"] = own
+            cluster.restart(worker)
+        options = {"out": out, "cluster": cluster.file, "min_workers": len(workers), "block_rows": 100}
+        if leader == KMS and KMS in workers:
+            assert_nearest(nearjoin.join(items, items, **options), BASE)
+        else:
+            with pytest.raises(nearjoin.Error, match="NEARJOIN_S3_KMS_KEY=alias/lake on every node"):
+                nearjoin.join(items, items, **options)
+    writes = [each for each in lake.seen if each.command in ("PUT", "POST")]
+    rows = [each.headers for each in writes if re.search(r"\.pq(\?uploads=?)?$", each.path)]
+    assert {(headers[ENCRYPTION], headers[KMS_KEY]) for headers in rows} <= {tuple(KMS.values())}
+    assert bool(rows) == (leader == KMS and KMS in workers)
 
 
 def test_a_commit_outlasts_an_expired_token(lake):
