@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include "base/shell.h"
@@ -13,13 +14,19 @@
 #include "cli/job_display.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
+#include "job/commit.h"
+#include "job/linked_output.h"
+#include "node/waiting_command.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
+#include "store/deadline.h"
 #include "store/url.h"
 
 namespace nearjoin {
 namespace {
+
+constexpr double kSecondsToSeeOutput = 2;  // A client whose own mount hangs submits all the same.
 
 struct JobSettings {
   JobSpec spec;
@@ -69,19 +76,20 @@ void Show(const JobStatus& latest, ProgressLine& progress, Console& console) {
   if (!console.quiet) progress.Show(latest);
 }
 
-void Follow(Client& client, const JobStatus& status, Console& console,
-            const std::function<void(const JobStatus&)>& check = {}) {
+JobStatus AwaitEnding(Client& client, const JobStatus& status, Console& console,
+                      const std::function<void(const JobStatus&)>& check = {}) {
   console.Record({{"job_id", status.job_id()}});
-  const JobStatus outcome = [&] {
-    ProgressLine progress;
-    bool has_warned = false;
-    return client.Await(status, [&](const JobStatus& latest) {
-      if (latest.late() && !std::exchange(has_warned, true)) progress.Warn(DescribeLateness(latest));
-      Show(latest, progress, console);
-      if (check) check(latest);
-    });
-  }();
-  ReportOutcome(outcome, console);
+  ProgressLine progress;
+  bool has_warned = false;
+  return client.Await(status, [&](const JobStatus& latest) {
+    if (latest.late() && !std::exchange(has_warned, true)) progress.Warn(DescribeLateness(latest));
+    Show(latest, progress, console);
+    if (check) check(latest);
+  });
+}
+
+void Follow(Client& client, const JobStatus& status, Console& console) {
+  ReportOutcome(AwaitEnding(client, status, console), console);
 }
 
 JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings,
@@ -104,13 +112,36 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& cons
   return client.Cancel(job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
-void RunInProcess(const JobSettings& settings, Console& console) {
+// A command that must wait for its output keeps its place.
+void ResolveOutput(JobSettings& settings) {
+  StorePatience patience(settings);
+  std::optional<WaitingCommand> waiting;
+  while (const auto fault = FaultOf([&] { settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec); },
+                                    /*gives_up=*/true)) {
+    if (fault->kind() != ErrorKind::kUnavailable) throw Error(*fault);
+    if (!waiting && !settings.job_id.empty()) waiting.emplace(settings.job_id, settings.spec);
+    JobStatus status;
+    SetWaitingForStore(status, fault->what());
+    patience(status);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+void RunInProcess(JobSettings settings, Console& console) {
+  const std::string out = settings.spec.out();
+  ResolveOutput(settings);
   Client client = StartInProcess(settings.spec, settings.machine, settings.cluster.patience_seconds);
+  const auto follow = [&](const JobStatus& accepted) {
+    JobStatus ending = AwaitEnding(client, accepted, console, StorePatience(settings));
+    if (ending.state() == JobStatus::COMMITTED) RequireLinkLeadsTo(out, settings.spec.out());
+    ending.set_out(out);
+    ReportOutcome(ending, console);
+  };
   const char* hint = "run the same command again to go on from here";
   std::optional<JobStatus> status;
   try {
     status = Submit(client, settings.job_id, settings, console);
-    return Follow(client, *status, console, StorePatience(settings));
+    return follow(*status);
   } catch (const Interrupted&) {
     if (!status) return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
   }
@@ -121,7 +152,7 @@ void RunInProcess(const JobSettings& settings, Console& console) {
       return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
     if (!HasEnded(*status))
       spdlog::warn("the job is already ending; press Ctrl-C again to leave without waiting");
-    Follow(client, *status, console, StorePatience(settings));
+    follow(*status);
   } catch (const Interrupted&) {
     console.Fail(ExitCode::kInterrupted, "interrupted again, so the job may have committed", hint);
   }
@@ -140,6 +171,7 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
   if (!settings.machine.scratch.folder.empty() || settings.machine.scratch.most_bytes) {
     spdlog::warn("--scratch and --scratch-size have no effect with --cluster: its workers have their own");
   }
+  SetDeadlines(Deadlines::kOnAll, kSecondsToSeeOutput);
   Client client = ConnectToCluster(settings.cluster);
   const std::string job_id = settings.job_id.empty() ? NewJobId() : settings.job_id;
   console.Record({{"job_id", job_id}});

@@ -57,7 +57,7 @@ void SayCluster(const ClusterStatus& status, Console& console) {
 void ShowStatus(StatusSettings& settings, Console& console) {
   Client client = ConnectToCluster(settings.cluster);
   if (!settings.job_id.empty()) {
-    const JobStatus job = client.Watch(settings.job_id, {});
+    const JobStatus job = client.Look(settings.job_id);
     console.Record(JobToJson(job));
     return SayJob(job, console);
   }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "job/commit.h"
 #include "job/input_paths.h"
+#include "job/landmark.h"
 #include "job/ledger.h"
 #include "job/opening.h"
 #include "job/output.h"
@@ -28,8 +29,30 @@
 namespace nearjoin {
 namespace {
 
+// The retry may spell its output in another way.
+bool IsRetryOf(JobSpec first, const JobSpec& retry) {
+  const std::string out = std::exchange(*first.mutable_out(), retry.out());
+  return IsSameJob(first, retry) && (out == retry.out() || IsSamePlace(out, retry.out()));
+}
+
 void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
-  if (!IsSameJob(earlier.spec(), spec)) throw UsedIdError(earlier.job_id());
+  if (!IsRetryOf(earlier.spec(), spec)) throw UsedIdError(earlier.job_id());
+}
+
+// Makes it as old as the first command for its job that a leader has put off.
+void TakePlaceOfFirstTry(const Ledger& ledger, Submission& submission) {
+  const int64_t first_us = ledger.AgeOfFirstTry(
+      submission.job_id, [&](const JobSpec& first) { return IsRetryOf(first, submission.spec); });
+  const int64_t head_start_us = first_us - submission.age_us();
+  if (first_us == 0 || head_start_us <= 0) return;
+  submission.submitted_us -= head_start_us;
+  submission.age_us = [=, own = submission.age_us] { return own() + head_start_us; };
+}
+
+// Its marker lay among its records, which still hold its id and its turn.
+void RestoreMarker(Store& store, Plan plan) {
+  if (plan.spec().single_file() && !store.Stat(JobMarkerUrl(plan)))
+    KeepTurn(store, plan, {plan.state_url()}, plan);
 }
 
 // A job whose plan is damaged will never run, and must not keep others from running.
@@ -69,14 +92,21 @@ class TurnTaker {
   }
 
   void Mark(Plan& draft, Rivals rivals) {
+    const bool is_local = draft.state_url() == LocalStateUrl(draft.spec());
+    const auto records =
+        is_local ? RecordsName{draft.state_url()} : RecordsName::Read(store_, draft.state_url());
+    // Before any folder is made, and again once the marker has shown where writes go.
+    RequireLandmark(store_, draft.spec(), submission_.landmark);
     // A folder that is missing can be held only once it is made, and another may have come in its place.
     if (const std::string& out = draft.spec().out(); !IsS3(out) && !HoldsAResult(draft)) {
-      PutProbe(store_, draft);
+      PutProbe(store_, draft, records);
       Hold();
       if (draft.spec().single_file() || held_->List(out).size() > 1) rivals = Look();
     }
-    submission_.earlier_draft != nullptr ? KeepTurn(*held_, draft, *submission_.earlier_draft)
-                                         : TakeTurn(*held_, draft, *output_, rivals, submission_.age_us);
+    submission_.earlier_draft != nullptr
+        ? KeepTurn(*held_, draft, records, *submission_.earlier_draft)
+        : TakeTurn(*held_, draft, records, *output_, rivals, submission_.age_us);
+    RequireLandmark(*held_, draft.spec(), submission_.landmark);
   }
 
  private:
@@ -219,8 +249,9 @@ void DiscardIfRefused(Store& store, const Plan& draft, const std::function<void(
   try {
     step();
   } catch (const Error& error) {
-    const bool is_worth_a_try = draft.state_url() == LocalStateUrl(draft.spec()) &&
-                                !IsS3(draft.spec().out()) && store.UnansweredUrl().empty();
+    const bool is_worth_a_try = dynamic_cast<const UnsharedFolder*>(&error) != nullptr ||
+                                (draft.state_url() == LocalStateUrl(draft.spec()) &&
+                                 !IsS3(draft.spec().out()) && store.UnansweredUrl().empty());
     if (error.kind() != ErrorKind::kUnavailable || is_worth_a_try) DiscardRefused(store, draft);
     throw;
   }
@@ -264,7 +295,8 @@ void CheckOutput(Store& store, const Submission& submission, Pool& store_pool) {
   OpenOutput(store, plan, store_pool)->Pin();
 }
 
-std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id) {
+std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id,
+                                 bool only_looks) {
   const Ledger ledger(store, state_url);
   auto plan = ledger.ReadPlan(job_id);
   if (auto ending = plan ? ledger.ReadEnding(*plan) : std::nullopt)
@@ -273,8 +305,10 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
   if (auto copy = ledger.ReadEndedCopy(job_id); copy && (!plan || JobRunOf(*plan) == copy->first.run_id()))
     return Admission{.plan = std::move(copy->first), .ending = std::move(copy->second)};
   if (!plan) return std::nullopt;
+  const bool is_shelved = only_looks && ledger.ReadOutcome(*plan) && !ledger.ReadEnding(*plan);
   // A plan expires before its ending, so the job is unfinished only if its plan is still there.
-  if (!ledger.Requeue(*plan)) return Readmit(store, state_url, job_id);
+  if (is_shelved && ledger.ReadPlan(job_id)) return Admission{.plan = std::move(*plan), .is_shelved = true};
+  if (!ledger.Requeue(*plan)) return Readmit(store, state_url, job_id, only_looks);
   return Admission{.plan = std::move(*plan)};
 }
 
@@ -320,31 +354,37 @@ std::optional<Admission> Admit(Store& store, const Submission& submission, Pool&
   return admission;
 }
 
-std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool) {
+std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_pool) {
   const Ledger ledger(store, submission.state_url);
   Plan plan = BlankPlan(submission);
   const bool named = !submission.job_id.empty();
   FinishEndedJobs(store, plan, store_pool);
   if (named) {
-    auto earlier = Readmit(store, plan.state_url(), plan.job_id());
-    if (auto committed = FindInOutput(store, plan, earlier ? &earlier->plan : nullptr, store_pool))
+    const auto held = HoldRecords(store, plan);
+    auto earlier = Readmit(*held, plan.state_url(), plan.job_id());
+    if (auto committed = FindInOutput(*held, plan, earlier ? &earlier->plan : nullptr, store_pool))
       return committed;
     if (earlier) {
       RequireSameJob(earlier->plan, plan.spec());
       if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
+      RestoreMarker(*held, earlier->plan);
       return earlier;
     }
   }
   RequireOutsideState(plan);
   if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
+  const bool is_local = plan.state_url() == LocalStateUrl(plan.spec());
+  if (named && !is_local && submission.age_us) TakePlaceOfFirstTry(ledger, submission);
+  plan.set_submitted_us(submission.submitted_us);
+  RequireLandmark(store, plan.spec(), submission.landmark);
   ResolveOutput(plan);
   const std::vector<Plan> interrupted =
       named ? std::vector<Plan>() : ReadPlans(ledger, ledger.QueuedJobs(), store_pool);
 
   // In one process, the leader has the worker's cores.
-  const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
+  const bool may_defer = !submission.opens_at_once && !is_local;
   TurnTaker turn(store, plan, submission, store_pool);
   const auto [rivals, inputs] = PinEverything(plan, turn, may_defer, submission, store, store_pool);
   const Output::Pinned& of_output = rivals.pinned;
@@ -352,12 +392,14 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   turn.output().FitResult(plan);
   for (const Plan& earlier : interrupted) {
     if (!IsInterruptedTwin(store, earlier, plan) || IsForgotten(store, earlier, store_pool)) continue;
-    // It goes on unless another job has written the output since. With a shorter log, it waits for the rest.
+    // It goes on unless another job has written the output since, or taken a turn there, which this command
+    // must follow. With a shorter log, it waits for the rest.
     const bool is_file = plan.spec().single_file();
     const bool is_table = !is_file && !plan.spec().has_iceberg();
-    if (earlier.pinned_version() == of_output.version ||
-        (is_table && earlier.pinned_version() > of_output.version) ||
-        (is_file && earlier.submitted_us() == of_output.version)) {
+    const bool is_latest = earlier.pinned_version() == of_output.version ||
+                           (is_file && earlier.submitted_us() == of_output.version);
+    if ((is_latest && !rivals.Follow(earlier)) ||
+        (is_table && earlier.pinned_version() > of_output.version)) {
       RequireRoomToGoOn(ledger, earlier, submission.machines);
       return Admission{.plan = earlier};
     }
@@ -365,7 +407,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
     if (is_file && of_output.Supersedes(earlier)) Retire(store, earlier, store_pool);
   }
   plan.set_min_workers(submission.min_workers);
-  plan.set_is_tentative(plan.state_url() != LocalStateUrl(plan.spec()));
+  plan.set_is_tentative(!is_local);
   // This refuses a job that does not fit, and spares most jobs a second record.
   if (submission.machines.size() >= submission.min_workers)
     LayOutFor(plan, {.machines = submission.machines,
@@ -378,9 +420,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   // start again if the version has changed.
   if (plan.has_index() && turn.output().Pin().version != plan.pinned_version()) {
     DeleteDraft(store, plan);
-    Submission again = submission;
-    again.earlier_draft = &plan;
-    return Draft(store, again, store_pool);
+    submission.earlier_draft = &plan;
+    return Draft(store, submission, store_pool);
   }
   return Admission{.plan = std::move(plan), .is_draft = true};
 }
@@ -406,6 +447,10 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   if (is_new) return {.plan = std::move(accepted), .is_new = true};
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
+}
+
+std::shared_ptr<Store> HoldRecords(Store& store, const Plan& plan) {
+  return plan.state_url() == LocalStateUrl(plan.spec()) ? HoldOutput(store, plan) : store.Store::Hold("");
 }
 
 bool HoldsAResult(const Plan& draft) {

@@ -9,6 +9,8 @@
 //   its id. The footer outranks the plan. It is read after each plan that is found or stored, and again for
 //   the write that replaces it. If it names another run of that id, the plan is no job, and is deleted.
 // - The marker comes before the plan, so later jobs see the turn of each accepted one, and `clean` spares it.
+// - An id has the turn of its first command. Until the plan has that, the leader's record of a try or the
+//   client's note does. A command without an id takes up an interrupted job only if no turn lies between.
 // - A write that failed may still land. So a refusal or a cancel that could race with a draft first takes the
 //   id, with a job that has ended. See Forestall.
 #pragma once
@@ -37,6 +39,7 @@ struct Submission {
   uint32_t min_workers = 0;             // With fewer machines, the job is accepted without a layout.
   const Plan* earlier_draft = nullptr;  // Of this command, whose turn holds.
   size_t other_jobs = 0;                // That are submitted and have not ended.
+  std::string landmark = {};            // See job/landmark.h.
 };
 
 // Whether a submit and a later one may share an id, and the refusal of the second if they may not.
@@ -53,6 +56,7 @@ struct Admission {
   std::optional<JobStatus> ending;  // If that job has ended.
   bool is_new = false;              // This call stored the plan.
   bool is_draft = false;            // The plan is not stored yet.
+  bool is_shelved = false;          // It has no ending, and is not in the queue.
 };
 
 // Empty if there are no machines and none are awaited, and the job is new or goes on without a cluster. A job
@@ -60,9 +64,12 @@ struct Admission {
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
 
 // The two halves of Admit. A draft has written its marker into the output, and must be accepted or deleted.
-std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool);
+std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_pool);
 // After a passing fault its request may still land, so a repeat refuses nothing but a clash of ids.
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat = false);
+
+// Records that lie with their output must all be written to the folder that has the marker, even if it moves.
+std::shared_ptr<Store> HoldRecords(Store& store, const Plan& plan);
 
 // Workers have written to such an output, so it is no bare mount point.
 bool HoldsAResult(const Plan& draft);
@@ -91,7 +98,8 @@ Forestalling ForestallDrafts(Store& store, const Submission& submission, const E
 void DeleteForestalledDrafts(Store& store, Plan ended);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped
-// half way.
-std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id);
+// half way. But one that has an outcome was taken off the queue, and a client that `only_looks` leaves it so.
+std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id,
+                                 bool only_looks = false);
 
 }  // namespace nearjoin

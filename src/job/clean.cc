@@ -16,6 +16,7 @@
 #include "job/iceberg_output.h"
 #include "job/identity.h"
 #include "job/ledger.h"
+#include "job/linked_output.h"
 #include "job/output.h"
 #include "job/readers.h"
 #include "job/turn.h"
@@ -61,11 +62,6 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
   return jobs;
 }
 
-bool IsSamePlace(const std::string& one, const std::string& other) {
-  return !one.empty() && !other.empty() && !FollowLinks(one).empty() &&
-         FollowLinks(one) == FollowLinks(other);
-}
-
 std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
   std::optional<int64_t> oldest;
   for (const auto& [url, version] : VersionsRead(plan)) {
@@ -82,8 +78,14 @@ Plan BareRun(const std::string& run_id, const std::string& out) {
   return run;
 }
 
-// Whether a job with a later turn has written the whole table since that time.
-bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms) {
+// Whether a job with a later turn has written the whole table or file since that time.
+bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms, Pool& pool) {
+  if (IsIcebergFolder(run.spec().out())) return false;
+  if (run.spec().single_file()) {
+    const auto file = store.Stat(run.spec().out());
+    const auto output = OpenOutput(store, run, pool);
+    return file && file->modified_ms > time_ms && (output->Pin().Supersedes(run) || output->HasOtherRun());
+  }
   const delta::PinnedOutput table = delta::PinOutput(store, run.spec().out());
   if (!table.versions.contains("") || table.submitted_us.at("") <= run.submitted_us()) return false;
   const auto entries = delta::ListEntries(store, run.spec().out());
@@ -115,7 +117,8 @@ class Records {
       if (is_local()) ForgetIfOld(job_id, files);
       if (!(is_local() && GivesUp(job_id, files)) && !has_ended()) continue;
       retired_.push_back(job_id);
-      working.insert(working.end(), files.working.begin(), files.working.end());
+      std::ranges::copy(unplanned_.contains(job_id) ? unplanned_.at(job_id) : files.working,
+                        std::back_inserter(working));
     }
     return working;
   }
@@ -125,7 +128,7 @@ class Records {
     const bool has_plan = plan && JobRunOf(*plan) == run_id;
     if (std::ranges::all_of(files, delta::IsOfDraft) &&
         (EndsAsSuperseded(run_id, files.back()) ||
-         (!has_plan && IsDeadDraft(files.back(), plan || EndingOfRun(run_id)))))
+         (!has_plan && IsDeadDraft(run_id, files.back(), plan || EndingOfRun(run_id)))))
       return {.is_dead_draft = true};
     if (given_up_.contains(run_id)) return {.told = ending::Told::kUncommitted};
     if (!has_plan) return {.told = is_local() ? ToldWithoutPlan(run_id, files) : ending::Told::kNothing};
@@ -147,7 +150,6 @@ class Records {
         return 0;
       }
       if (!plan || given_up_.contains(JobRunOf(*plan))) continue;
-      if (IsWithin(url_, request_.out)) plan->mutable_spec()->set_out(request_.out);
       const auto version = OldestVersionRead(*plan, request_.out);
       if (version && !ledger_.ReadEnding(*plan)) oldest = std::min(oldest.value_or(*version), *version);
     }
@@ -166,7 +168,7 @@ class Records {
       } else if (!ledger_.ReadPlan(job_id)) {
         // The id is free for a new job, so only what was listed goes.
         for (const ObjectInfo& file : unplanned_.at(job_id)) store_.Delete(file.url);
-        ledger_.Dequeue(job_id);
+        if (!unplanned_.at(job_id).empty()) ledger_.Dequeue(job_id);
         store_.DeleteEmptyFolders(std::format("{}/jobs/{}", url_, job_id));
       }
     }
@@ -221,14 +223,15 @@ class Records {
 
   bool GivesUp(const std::string& job_id, const JobFiles& files) {
     if (!request_.may_write || ledger_.ReadEnding(job_id)) return false;
-    auto plan = ledger_.ReadPlan(job_id);
+    const auto plan = ledger_.ReadPlan(job_id);
     if (!plan) {
       if (files.working.empty() || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
-      unplanned_[job_id] = files.working;
+      std::ranges::copy_if(
+          files.working, std::back_inserter(unplanned_[job_id]), [&](const ObjectInfo& file) {
+            return !delta::IsOfDraft(file) || IsDeadDraft(RunOfMarker(file.url), file, /*id_is_taken=*/false);
+          });
       return true;
     }
-    // These records lie in the output, and go with it wherever it is copied.
-    plan->mutable_spec()->set_out(request_.out);
     std::optional<Outcome> outcome;
     FaultOf([&] { outcome = ledger_.ReadOutcome(*plan); });
     // The plan may be newer than the listing.
@@ -255,9 +258,18 @@ class Records {
     return goes || request_.dry_run || ending;
   }
 
+  // Its parts go only once an outcome is stored, and they may have filled the disk. Nothing needs the queue's
+  // copy of its plan any more.
+  void MakeRoomToCancel(const Plan& plan) const {
+    const auto propose = [&] { ledger_.Decide(Cancelled(StatusOf(plan))); };
+    const auto fault = FaultOf(propose, /*gives_up=*/true);
+    if (fault && fault->kind() == ErrorKind::kUnavailable) ledger_.Dequeue(plan.job_id());
+  }
+
   // Returns the job's ending, if it has one.
   std::optional<JobStatus> Cancel(const Plan& plan) {
     try {
+      MakeRoomToCancel(plan);
       const CommitOptions options{.now_us = request_.now_ms * 1000, .gives_up = true};
       const JobStatus status = Commit(store_, plan, Cancelled(StatusOf(plan)), options, pool_);
       if (HasEnded(status)) return ledger_.End(status);
@@ -287,25 +299,35 @@ class Records {
     Forget(job_id, plan ? JobRunOf(*plan) : ending->run_id(), files);
   }
 
-  // Of a plan that was to be stored here. Its id is taken, or it is long overdue.
-  bool IsDeadDraft(const ObjectInfo& marker, bool id_is_taken) {
-    if (!delta::IsJobMarker(marker)) return IsOlder(marker.modified_ms, request_.retention_ms);
-    const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
-    if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
-    return id_is_taken ||
-           IsOlder(marker.modified_ms, is_local() ? request_.retention_ms : RecordAgeMs(request_));
+  Plan DraftOf(const std::string& run_id, const ObjectInfo& marker) const {
+    Plan run = BareRun(run_id, request_.out);
+    run.mutable_spec()->set_single_file(!IsWithin(marker.url, request_.out));
+    if (run.spec().single_file()) run.mutable_spec()->set_out(FileBehindLinks(request_.out));
+    run.set_state_url(url_);
+    run.set_submitted_us(ReadMarker(store_, marker).turn);
+    return run;
+  }
+
+  // Of a marker or a probe without a plan. That may be about to be stored, however short the retention is. So
+  // the id must be taken, or the plan be long overdue, or a later job have replaced the rows.
+  bool IsDeadDraft(const std::string& run_id, const ObjectInfo& marker, bool id_is_taken) {
+    const bool is_own = IsMarkerOf(store_, store_.Get(marker.url).value_or(""), url_);
+    if (delta::IsJobMarker(marker) && !is_own) return false;
+    if ((is_own && id_is_taken) || IsOlder(marker.modified_ms, RecordAgeMs(request_))) return true;
+    // Any other marker goes only with an ending. See EndsAsSuperseded.
+    return (!delta::IsJobMarker(marker) || IsWithin(marker.url, url_)) &&
+           WasReplacedSince(store_, DraftOf(run_id, marker), marker.modified_ms, pool_) &&
+           IsOlder(marker.modified_ms, request_.retention_ms);
   }
 
   // Of a job that never reached the queue, and whose rows a later job has since replaced.
   bool EndsAsSuperseded(const std::string& run_id, const ObjectInfo& marker) {
-    if (!delta::IsJobMarker(marker) || !IsWithin(marker.url, request_.out) || IsIcebergFolder(request_.out))
-      return false;
+    if (!delta::IsJobMarker(marker) || !IsWithin(marker.url, request_.out)) return false;
     // An earlier release's probe may have landed late under this name, and names no records.
-    const std::string state_url = StateUrlInMarker(store_.Get(marker.url).value_or(""));
-    if (state_url != kProbeContent && !IsSamePlace(state_url, url_)) return false;
-    Plan run = BareRun(run_id, request_.out);
-    run.set_submitted_us(ReadMarker(store_, marker).turn);
-    if (!WasReplacedSince(store_, run, marker.modified_ms) || ledger_.ReadEnding(run) ||
+    const std::string content = store_.Get(marker.url).value_or("");
+    if (content != kProbeContent && !IsMarkerOf(store_, content, url_)) return false;
+    const Plan run = DraftOf(run_id, marker);
+    if (!WasReplacedSince(store_, run, marker.modified_ms, pool_) || ledger_.ReadEnding(run) ||
         std::ranges::count(ledger_.QueuedJobs(), run.job_id()) > 0 ||
         !IsOlder(marker.modified_ms, request_.retention_ms))
       return false;
@@ -313,7 +335,7 @@ class Records {
     // Its plan may yet land.
     JobStatus ending = StatusOf(run);
     ending.set_state(JobStatus::SUPERSEDED);
-    if (!request_.dry_run && !is_local() && state_url != kProbeContent) ledger_.End(ending);
+    if (!request_.dry_run && !is_local() && content != kProbeContent) ledger_.End(ending);
     return true;
   }
 
@@ -364,7 +386,7 @@ enum class Reader : uint8_t { kUnknown, kUnfinished, kGone };
 
 Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& note) {
   const Plan run = BareRun(note.run_id, "");
-  for (const std::string& url : {request.state_url, note.state_url}) {
+  for (const std::string& url : {request.state_url, note.records.url}) {
     if (url.empty() || (url != request.state_url && !MayAsk(request, url))) continue;
     try {
       const Ledger ledger(store, url);
@@ -373,7 +395,8 @@ Reader FindReader(Store& store, const CleanRequest& request, const ReadingNote& 
       if (plan && JobRunOf(*plan) == note.run_id) return Reader::kUnfinished;
       // Its records have expired, unless these are another cluster's, or a bare mount point.
       const bool is_overdue = note.file.modified_ms < request.now_ms - kLeastRecordAgeMs;
-      if ((plan || is_overdue) && store.Get(IdentityUrl(url)) == note.state_identity) return Reader::kGone;
+      if ((plan || is_overdue) && store.Get(IdentityUrl(url)) == note.records.identity.value_or(""))
+        return Reader::kGone;
     } catch (const Error& error) {
       spdlog::debug("cannot look for job {}: {}", run.job_id(), error.what());
     }
@@ -388,14 +411,14 @@ Files FindSpentNotes(Store& store, const CleanRequest& request, const std::set<s
     const Reader reader = ended_runs.contains(note.run_id) ? Reader::kGone : FindReader(store, request, note);
     if (reader == Reader::kGone) spent.push_back(note.file);
     if (reader != Reader::kUnknown) continue;
-    if (note.state_url.empty()) {
+    if (note.records.url.empty()) {
       spdlog::warn("keeping version {} for job {}, whose note {} cannot be read; give its cluster's --state",
                    note.version, JobOfJobRun(note.run_id), note.file.url);
       continue;
     }
     spdlog::warn(
         "keeping version {} for job {}, which is not found in {}; if that job is gone for good, delete {}",
-        note.version, JobOfJobRun(note.run_id), note.state_url, note.file.url);
+        note.version, JobOfJobRun(note.run_id), note.records.url, note.file.url);
   }
   return spent;
 }
@@ -509,12 +532,15 @@ delta::Cleaning CleanOnce(Store& unheld, const CleanRequest& request, Pool& stor
   JobSpec& spec = *place.mutable_spec();
   spec.set_out(request.out);
   spec.set_single_file(request.out.ends_with(".parquet") && unheld.List(request.out).empty());
+  if (spec.single_file()) place.set_side_folder(FindSideFolder(spec));
   const auto held = request.out.empty() ? nullptr : HoldOutput(unheld, place);
   Store& store = held ? *held : unheld;
   std::list<Records> states;
   if (!request.state_url.empty()) states.emplace_back(store, request, request.state_url, store_pool);
-  if (!request.out.empty() && LocalStateUrl(spec) != request.state_url)
-    states.emplace_back(store, request, LocalStateUrl(spec), store_pool);
+  if (spec.single_file() && !request.dry_run && request.may_write) GatherRecords(store, spec);
+  const std::string local_url = spec.single_file() ? place.side_folder() : LocalStateUrl(spec);
+  if (!request.out.empty() && local_url != request.state_url)
+    states.emplace_back(store, request, local_url, store_pool);
   // A survey may give jobs up, so a folder that is no table of ours is refused first.
   if (!request.out.empty() && !spec.single_file() && !IsIcebergFolder(request.out))
     delta::PinOutput(store, request.out);
@@ -590,9 +616,15 @@ std::vector<ObjectInfo> ExpireRecords(Store& store, const std::string& state_url
   for (const auto& [job_id, files] : jobs) latest_ms = std::max(latest_ms, files.modified_ms);
   std::vector<ObjectInfo> deleted;
   for (const auto& [job_id, files] : jobs) {
-    if (files.records.empty() || !files.working.empty() || latest_ms - files.modified_ms <= age_ms ||
-        std::ranges::count(queued, job_id) > 0 || MayHaveLeftParts(store, ledger, job_id))
-      continue;
+    if (latest_ms - files.modified_ms <= age_ms || std::ranges::count(queued, job_id) > 0) continue;
+    // Those of a command that was never accepted.
+    for (const ObjectInfo& file : files.records.empty() ? files.working : Files()) {
+      if (!IsWithin(file.url, TriesFolder(state_url, job_id))) continue;
+      if (!dry_run) store.Delete(file.url);
+      if (!dry_run) store.DeleteEmptyFolders(std::format("{}/jobs/{}", state_url, job_id));
+      deleted.push_back(file);
+    }
+    if (files.records.empty() || !files.working.empty() || MayHaveLeftParts(store, ledger, job_id)) continue;
     if (!dry_run) ledger.Expire(job_id, files.all);
     deleted.insert(deleted.end(), files.records.begin(), files.records.end());
   }

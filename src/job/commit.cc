@@ -244,8 +244,11 @@ bool IsNamed(const Plan& plan) { return JobRunOf(plan) != plan.job_id(); }
 
 bool IsForgotten(Store& store, const Plan& plan, Pool& store_pool) {
   if (!plan.spec().single_file() || plan.state_url() != LocalStateUrl(plan.spec())) return false;
-  return (!store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan)) ||
-         HasOtherRun(store, plan, store_pool);
+  if (HasOtherRun(store, plan, store_pool)) return true;
+  // In this order, since a job's marker goes before its ending, and both after its commit.
+  if (store.Stat(JobMarkerUrl(plan)) || Ledger(store, plan.state_url()).ReadEnding(plan)) return false;
+  // Without an id, nothing could ask for it again.
+  return !IsNamed(plan) || OpenOutput(store, plan, store_pool)->FindPublished();
 }
 
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
@@ -254,10 +257,8 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
   for (const std::string& job_id :
        next.spec().single_file() ? store.ListNames(next.state_url() + "/jobs") : ledger.QueuedJobs()) {
     FaultOf([&] {
-      auto plan = ledger.ReadPlan(job_id);
+      const auto plan = ledger.ReadPlan(job_id);
       if (!plan) return;
-      // These records go with the output wherever it is copied.
-      plan->mutable_spec()->set_out(next.spec().out());
       const auto ending = ledger.ReadEnding(*plan);
       if (ending || IsForgotten(store, *plan, store_pool))
         DeleteLeftovers(store, *plan, store_pool, ending.value_or(JobStatus()));

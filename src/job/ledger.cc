@@ -9,6 +9,8 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "job/ended_job.pb.h"
+#include "job/first_try.pb.h"
+#include "job/turn.h"
 #include "plan/build.h"
 #include "table/packed_files.h"
 
@@ -97,6 +99,17 @@ bool IsDamagedEnding(const std::function<void()>& read) {
   }
 }
 
+// The records may have been moved, or be named in another way. Without a cluster they go with their output.
+void Relocate(Plan& plan, const std::string& state_url) {
+  const bool has_moved_output =
+      plan.state_url() != state_url && plan.state_url() == LocalStateUrl(plan.spec());
+  if (const auto out = has_moved_output ? OutputAround(state_url) : std::nullopt) {
+    plan.mutable_spec()->set_out(*out);
+    if (!plan.side_folder().empty()) plan.set_side_folder(state_url);
+  }
+  plan.set_state_url(state_url);
+}
+
 Error NoPlanError(const std::string& state_url) {
   return {ErrorKind::kInput, std::format("a worker finds no plan under {}", state_url),
           "every node must see the same files under --state"};
@@ -112,8 +125,7 @@ std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) 
     return std::nullopt;
   if (!UnpackFiles(record))
     throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url), "", url);
-  // The records may have been moved since it was written.
-  if constexpr (std::is_same_v<Record, Plan>) record.set_state_url(state_url_);
+  if constexpr (std::is_same_v<Record, Plan>) Relocate(record, state_url_);
   return record;
 }
 
@@ -306,6 +318,40 @@ uint32_t Ledger::ReadMinWorkers(const Plan& plan) const {
     if (uint32_t workers = 0; absl::SimpleAtoi(name, &workers)) fewest = std::min(fewest, workers);
   }
   return fewest;
+}
+
+void Ledger::NoteTry(const std::string& job_id, const JobSpec& spec, uint64_t name, int64_t waited_us) const {
+  FirstTry record;
+  record.set_format_version(FormatVersionOf(record));
+  *record.mutable_spec() = spec;
+  record.set_waited_us(waited_us);
+  store_.Put(std::format("{}/{:016x}.json", TriesFolder(state_url_, job_id), name), ToJson(record));
+  DeleteLateFiles(job_id);
+}
+
+int64_t Ledger::AgeOfFirstTry(const std::string& job_id,
+                              const std::function<bool(const JobSpec&)>& is_same_job) const {
+  const std::string folder = TriesFolder(state_url_, job_id);
+  if (store_.ListNames(folder).empty()) return 0;
+  const std::string clock = folder + "/clock";
+  store_.PutUnsynced(clock, "");
+  const std::vector<ObjectInfo> files = store_.List(folder);
+  const auto now = std::ranges::find(files, clock, &ObjectInfo::url);
+  int64_t age_us = 0;
+  for (const ObjectInfo& file : files) {
+    FirstTry first;
+    try {
+      if (now == files.end() || file.url == clock || !ReadRecord(store_, file.url, first)) continue;
+    } catch (const DamagedRecord&) {
+      continue;
+    }
+    if (!is_same_job(first.spec())) continue;
+    const int64_t stored_us = file.modified_ms * 1000;
+    age_us =
+        std::max(age_us, first.waited_us() + now->modified_ms * 1000 - stored_us - LagOfStamp(stored_us));
+  }
+  DeleteLateFiles(job_id);
+  return age_us;
 }
 
 bool Ledger::WasRunning(const Plan& plan) const {

@@ -8,7 +8,6 @@
 #include <regex>
 
 #include "delta/layout.h"
-#include "job/identity.h"
 #include "job/opening.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
@@ -16,8 +15,6 @@
 
 namespace nearjoin {
 namespace {
-
-constexpr std::string_view kIdentityLabel = "\nidentity ";
 
 // The notes have no folder of their own, which its maker could close to the table's owner.
 std::string FolderOfNotes(const std::string& table_url) { return table_url + "/" + delta::kCompanionRoot; }
@@ -28,8 +25,7 @@ std::vector<ReadingNote> NameNotes(Store& store, const std::string& table_url) {
   std::vector<ReadingNote> notes;
   for (const std::string& name : store.ListNames(FolderOfNotes(table_url))) {
     if (std::smatch words; std::regex_match(name, words, kName))
-      notes.push_back(
-          {{.url = FolderOfNotes(table_url) + "/" + name}, std::stoll(words[1]), words[2], "", ""});
+      notes.push_back({{.url = FolderOfNotes(table_url) + "/" + name}, std::stoll(words[1]), words[2], {}});
   }
   return notes;
 }
@@ -84,10 +80,9 @@ bool MayLeaveNotes(const Plan& plan) {
 void WriteReadingNotes(Store& store, const Plan& plan) {
   TryForEach(plan, VersionsRead(plan), [&](const VersionRead& read) {
     if (!TakesNotes(store, read.table_url)) return;
-    const std::string identity = store.Get(IdentityUrl(plan.state_url())).value_or("");
     store.Put(
         std::format("{}/.version-{}-read-by-{}", FolderOfNotes(read.table_url), read.version, JobRunOf(plan)),
-        std::format("{}{}{}", plan.state_url(), kIdentityLabel, identity));
+        RecordsName::Read(store, plan.state_url()).ToString());
   });
 }
 
@@ -111,10 +106,7 @@ std::vector<ReadingNote> ListReadingNotes(Store& store, const std::string& table
       const auto file = store.Stat(note.file.url);
       if (!file) continue;
       note.file = *file;
-      const std::string content = store.Get(file->url).value_or("");
-      const size_t label = content.rfind(kIdentityLabel);
-      note.state_url = content.substr(0, label);
-      if (label != std::string::npos) note.state_identity = content.substr(label + kIdentityLabel.size());
+      note.records = RecordsName::Parse(store.Get(file->url).value_or(""));
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
     }

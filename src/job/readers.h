@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "job/identity.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
 
@@ -28,9 +29,7 @@ struct ReadingNote {
   ObjectInfo file;
   int64_t version = 0;
   std::string run_id;
-  // Both are empty if the note may not be read.
-  std::string state_url;
-  std::string state_identity;
+  RecordsName records;  // Empty if the note may not be read.
 };
 
 std::vector<ReadingNote> ListReadingNotes(Store& store, const std::string& table_url);

@@ -42,12 +42,14 @@ std::string TurnLine(int64_t turn) {
 
 std::string OwnFolder(const Plan& draft) { return PartRoot(draft) + "/" + CompanionFolder(draft); }
 std::string ProbeUrl(const Plan& draft) { return OwnFolder(draft) + "/" + delta::kProbeName; }
-std::string ContentOfMarker(const Plan& draft) { return draft.state_url() + TurnLine(draft.submitted_us()); }
+std::string ContentOfMarker(const Plan& draft, const RecordsName& records) {
+  return records.ToString() + TurnLine(draft.submitted_us());
+}
 
 // A second request could land after the job has ended, and bring the marker back.
-void PutMarker(Store& store, const Plan& draft) {
+void PutMarker(Store& store, const Plan& draft, const RecordsName& records) {
   RequirePutIfAbsent(store, OwnFolder(draft), delta::kProbeName);
-  store.PutOnce(JobMarkerUrl(draft), ContentOfMarker(draft));
+  store.PutOnce(JobMarkerUrl(draft), ContentOfMarker(draft, records));
   FaultOf([&] { store.Delete(ProbeUrl(draft)); }, /*gives_up=*/true);  // It goes with the marker too.
 }
 
@@ -64,12 +66,6 @@ std::vector<ObjectInfo> ListMarkers(Store& store, const Plan& draft, Pool& store
   return markers;
 }
 
-std::string JobOfMarker(const std::string& url) {
-  const std::string root = std::format("/{}/", delta::kCompanionRoot);
-  const size_t run = url.rfind(root) + root.size();
-  return JobOfJobRun(url.substr(run, url.find('/', run) - run));
-}
-
 // A listing has it more exactly than a look at one object.
 int64_t StampOfProbe(Store& store, const Plan& draft) {
   for (const ObjectInfo& object : store.List(OwnFolder(draft))) {
@@ -79,16 +75,17 @@ int64_t StampOfProbe(Store& store, const Plan& draft) {
 }
 
 // When the job was submitted, by the store's clock. Empty if that stands still.
-std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::function<int64_t()>& age_us) {
+std::optional<Interval> AskStore(Store& store, const Plan& draft, const RecordsName& records,
+                                 const Age& age_us) {
   std::optional<Interval> known;
   std::optional<int64_t> first_stamp;
   for (int reading = 1; reading <= kMostReadings; ++reading) {
     const int64_t age_before = age_us();
-    PutProbe(store, draft);
+    PutProbe(store, draft, records);
     const int64_t age_after = age_us();
     const int64_t stamp = StampOfProbe(store, draft);
-    const bool is_coarse = stamp % kSecondUs == 0;
-    Interval found{stamp - age_after, stamp + (is_coarse ? kSecondUs : kTickUs) - age_before};
+    const bool is_coarse = LagOfStamp(stamp) == kSecondUs;
+    Interval found{stamp - age_after, stamp + LagOfStamp(stamp) - age_before};
     if (known && known->earliest_us <= found.latest_us && found.earliest_us <= known->latest_us)
       found = {std::max(found.earliest_us, known->earliest_us), std::min(found.latest_us, known->latest_us)};
     known = found;
@@ -136,12 +133,30 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
 
 }  // namespace
 
+std::string RunOfMarker(const std::string& url) {
+  const std::string root = std::format("/{}/", delta::kCompanionRoot);
+  const size_t run = url.rfind(root) + root.size();
+  return url.substr(run, url.find('/', run) - run);
+}
+
+int64_t LagOfStamp(int64_t stamp_us) { return stamp_us % kSecondUs == 0 ? kSecondUs : kTickUs; }
+
+bool Rivals::Follow(const Plan& job) const {
+  const OutputPartition& rows = job.spec().partition();
+  const std::string ending = std::format("/{}={}/{}", rows.key(), rows.value(), kJobMarkerName);
+  return std::ranges::any_of(unfinished, [&](const Unfinished& other) {
+    const bool has_same_rows =
+        !job.spec().has_partition() || other.marker_url.empty() || other.marker_url.ends_with(ending);
+    return has_same_rows && other.turn > job.submitted_us() && other.marker_url != JobMarkerUrl(job);
+  });
+}
+
 Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker) {
   const std::string content = store.Get(marker.url).value_or("");
-  const std::string line = content.substr(StateUrlInMarker(content).size());
+  const std::string line = content.substr(std::min(content.size(), content.rfind(kTurnLabel)));
   const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
   const int64_t stamp = marker.modified_ms * 1000;
-  return {line == TurnLine(turn) ? turn : stamp, stamp};
+  return {line == TurnLine(turn) ? turn : stamp, stamp, marker.url};
 }
 
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
@@ -158,14 +173,14 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
   std::ranges::stable_sort(markers, {}, &ObjectInfo::modified_ms);
   int namesakes = 0;
   std::erase_if(markers, [&](const ObjectInfo& marker) {
-    return JobOfMarker(marker.url) == draft.job_id() && ++namesakes > 1;
+    return JobOfJobRun(RunOfMarker(marker.url)) == draft.job_id() && ++namesakes > 1;
   });
   Rivals rivals{.unfinished = std::vector<Rivals::Unfinished>(markers.size())};
   store_pool.ParallelFor(markers.size(),
                          [&](size_t job) { rivals.unfinished[job] = ReadMarker(store, markers[job]); });
   for (const Plan& other : queued) {
     if (FollowLinks(other.spec().out()) == FollowLinks(draft.spec().out()))
-      rivals.unfinished.push_back({other.submitted_us(), other.submitted_us()});
+      rivals.unfinished.push_back({other.submitted_us(), other.submitted_us(), JobMarkerUrl(other)});
   }
   rivals.pinned = output.Pin();
   for (const int64_t turn : rivals.pinned.offered_turns) rivals.unfinished.push_back({turn, turn});
@@ -173,27 +188,36 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
   return rivals;
 }
 
-void PutProbe(Store& store, const Plan& draft) { store.PutUnsynced(ProbeUrl(draft), ContentOfMarker(draft)); }
+void PutProbe(Store& store, const Plan& draft, const RecordsName& records) {
+  store.PutUnsynced(ProbeUrl(draft), ContentOfMarker(draft, records));
+}
 
-void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us) {
+void TakeTurn(Store& store, Plan& draft, const RecordsName& records, const Output& output,
+              const Rivals& rivals, const Age& age_us) {
   const Interval own{draft.submitted_us(), draft.submitted_us()};
   ChooseTurn(draft, output, rivals, own, own.latest_us, rivals.waited_us);
-  if (!age_us) return PutMarker(store, draft);
-  const Interval by_store = AskStore(store, draft, age_us).value_or(own);
+  if (!age_us) return PutMarker(store, draft, records);
+  const Interval by_store = AskStore(store, draft, records, age_us).value_or(own);
   // This node's clock is the finer one, so it counts unless the store shows it to be wrong.
   const bool is_right = by_store.earliest_us <= own.latest_us && own.latest_us <= by_store.latest_us;
   ChooseTurn(draft, output, rivals, is_right ? own : by_store, by_store.latest_us, age_us());
-  PutMarker(store, draft);
+  PutMarker(store, draft, records);
 }
 
-void KeepTurn(Store& store, Plan& draft, const Plan& earlier) {
+void KeepTurn(Store& store, Plan& draft, const RecordsName& records, const Plan& earlier) {
   draft.set_submitted_us(earlier.submitted_us());
   draft.set_turn_version(earlier.turn_version());
-  PutMarker(store, draft);
+  PutMarker(store, draft, records);
 }
 
-std::string StateUrlInMarker(const std::string& content) {
-  return content.substr(0, content.rfind(kTurnLabel));
+RecordsName RecordsInMarker(const std::string& content) {
+  return RecordsName::Parse(content.substr(0, content.rfind(kTurnLabel)));
+}
+
+bool IsMarkerOf(Store& store, const std::string& content, const std::string& state_url) {
+  const RecordsName named = RecordsInMarker(content);
+  return IsSamePlace(named.url, state_url) &&
+         (!named.identity || named.identity == store.Get(IdentityUrl(state_url)));
 }
 
 std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
@@ -207,7 +231,7 @@ std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
     // With more than that, it is a job that had this id before.
     const std::vector<ObjectInfo> files = store.List(OwnFolder(draft));
     if (!files.empty() && std::ranges::all_of(files, delta::IsOfDraft) &&
-        StateUrlInMarker(store.Get(files.back().url).value_or("")) == plan.state_url() &&
+        IsMarkerOf(store, store.Get(files.back().url).value_or(""), plan.state_url()) &&
         store.List(PartRoot(draft) + "/" + PartFolder(draft)).empty())
       drafts.push_back(std::move(draft));
   }

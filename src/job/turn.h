@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "job/identity.h"
 #include "job/output.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
@@ -21,17 +22,25 @@ namespace nearjoin {
 // Tells how many microseconds ago the command began.
 using Age = std::function<int64_t()>;
 
+// By how much a stamp may be behind the store's clock.
+int64_t LagOfStamp(int64_t stamp_us);
+
 // What a new job has seen of the others for its output.
 struct Rivals {
   struct Unfinished {
     int64_t turn = 0;
     int64_t marked_us = 0;  // It was not accepted before this time.
+    std::string marker_url = {};
   };
   std::vector<Unfinished> unfinished;
   Output::Pinned pinned;
   int64_t waited_us = 0;  // The age of its command, when it had seen these.
+
+  // Whether one of the unfinished has a later turn than that job, for the same rows.
+  bool Follow(const Plan& job) const;
 };
 
+std::string RunOfMarker(const std::string& url);
 // A marker that is damaged, or of an earlier release, has only its stamp.
 Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker);
 
@@ -40,18 +49,21 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
                   const Age& age_us, Pool& store_pool);
 
 // Makes the draft's folders, with the file that shows the store's clock. That goes once there is a marker.
-void PutProbe(Store& store, const Plan& draft);
+void PutProbe(Store& store, const Plan& draft, const RecordsName& records);
 
 // Sets the draft's `submitted_us`, which comes in as its command's beginning by this node's clock, and its
 // `turn_version`. Writes its marker, once the store has proved to honour put-if-absent. Without an age, this
 // node's clock is taken on trust.
-void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us);
+void TakeTurn(Store& store, Plan& draft, const RecordsName& records, const Output& output,
+              const Rivals& rivals, const Age& age_us);
 
 // In place of TakeTurn, if an earlier draft of the same command has taken one.
-void KeepTurn(Store& store, Plan& draft, const Plan& earlier);
+void KeepTurn(Store& store, Plan& draft, const RecordsName& records, const Plan& earlier);
 
-// Where the job's records are, or would have been, given its marker's content.
-std::string StateUrlInMarker(const std::string& content);
+// The records in which a marker's job is, or would have been.
+RecordsName RecordsInMarker(const std::string& content);
+// Whether those are the ones at this URL. Another machine may have others at the same path.
+bool IsMarkerOf(Store& store, const std::string& content, const std::string& state_url);
 
 // The other tries at accepting this job, which have written their markers and nothing else.
 std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan);

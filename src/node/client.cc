@@ -9,8 +9,10 @@
 #include <utility>
 #include <variant>
 
+#include "cluster/timeouts.h"
 #include "job/admission.h"
-#include "node/cluster_access.h"
+#include "job/commit.h"
+#include "job/landmark.h"
 #include "node/waiting_command.h"
 #include "plan/build.h"
 #include "plan/spec.h"
@@ -28,7 +30,7 @@ constexpr double kWarningSeconds = 5;
 constexpr double kSilenceSeconds = 2;
 constexpr double kClockSeconds = 0.25;
 constexpr double kFirstRetrySeconds = 0.01;
-constexpr double kLongestRetrySeconds = 0.5;
+constexpr double kLongestPauseSeconds = 0.5;
 // The request number of the surveys that a waiting client sends, to tell a busy leader from a dead one.
 constexpr uint64_t kPingNumber = 0;
 
@@ -60,7 +62,7 @@ class Client::Caller : public Node {
   void Begin(Request request) {
     request.set_number(request_.number() + 1);
     if (request.has_submit()) request.mutable_submit()->set_has_standbys(options_.coordinators.size() > 1);
-    if (!request_.has_submit()) asked_at_ = runtime_.Now() - head_start_seconds_;
+    if (!request_.has_submit()) asked_at_ = first_began_at_.value_or(runtime_.Now());
     request_ = std::move(request);
     outcome_.reset();
     retrying_.clear();
@@ -112,10 +114,10 @@ class Client::Caller : public Node {
 
   // Before a submit, which must not outlast what this returns.
   std::unique_ptr<WaitingCommand> JoinWaitingCommands(const std::string& job_id, const JobSpec& spec) {
-    if (options_.in_process) return nullptr;
-    auto command = std::make_unique<WaitingCommand>(WaitingCommandsFolder(), options_.key,
-                                                    job_id + " " + EssenceOf(spec));
-    head_start_seconds_ = command->head_start_seconds();
+    if (job_id.empty()) return nullptr;
+    auto command = std::make_unique<WaitingCommand>(job_id, spec, options_.key);
+    const double age_seconds = command->AgeSeconds();
+    first_began_at_ = runtime_.Now() - age_seconds;
     return command;
   }
 
@@ -195,6 +197,11 @@ class Client::Caller : public Node {
       return OnEarlierGeneration(coordinator, pong.cluster().leading());
     submitted_ = true;
     Request request = request_;
+    // A client needs no access to the output, so after one fault it does without.
+    const auto look = [&] {
+      request.mutable_submit()->set_landmark(FindLandmark(*OpenStore(), request.submit().spec()));
+    };
+    sees_output_ = sees_output_ && !FaultOf(look, /*gives_up=*/true);
     if (pong.has_asked_us()) request.set_asked_us(pong.asked_us());
     Send(coordinator, request);
   }
@@ -236,7 +243,7 @@ class Client::Caller : public Node {
       retrying_.erase(coordinator);
       Ask(coordinator);
     });
-    retry_seconds_ = std::min(retry_seconds_ * 1.5, kLongestRetrySeconds);
+    retry_seconds_ = std::min(retry_seconds_ * 1.5, kLongestPauseSeconds);
   }
 
   void RepeatAfterSilence() {
@@ -269,7 +276,8 @@ class Client::Caller : public Node {
   bool warned_ = false;
   double waited_ = 0;  // Since the request began, or a leader last showed that it is at work on it.
   double retry_seconds_ = 0;
-  double head_start_seconds_ = 0;
+  std::optional<double> first_began_at_;  // Of the commands for this job.
+  bool sees_output_ = true;
 };
 
 Client::Client(Host& host, ClientOptions options) : host_(host) {
@@ -302,17 +310,30 @@ JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_
                 "compact them, or give their scans a filter");
   }
   const auto waiting = caller_->JoinWaitingCommands(job_id, spec);
-  for (;;) {
-    const Response response = Call(request);
-    if (!response.has_unconfirmed()) return response.job();
-    if (on_waiting) on_waiting(response.unconfirmed());
+  Response response;
+  try {
+    while ((response = Call(request)).has_unconfirmed()) {
+      if (on_waiting) on_waiting(response.unconfirmed());
+    }
+  } catch (const Error& error) {
+    if (waiting && error.kind() != ErrorKind::kUnavailable) waiting->NoteRefusal();
+    throw;
   }
+  if (waiting) waiting->NoteAcceptance();
+  return response.job();
 }
 
 JobStatus Client::Watch(const std::string& job_id, std::chrono::milliseconds wait) {
   Request request;
   request.mutable_watch()->set_job_id(job_id);
   request.mutable_watch()->set_wait_ms(wait.count());
+  return Call(std::move(request)).job();
+}
+
+JobStatus Client::Look(const std::string& job_id) {
+  Request request;
+  request.mutable_watch()->set_job_id(job_id);
+  request.mutable_watch()->set_only_looks(true);
   return Call(std::move(request)).job();
 }
 
@@ -344,11 +365,17 @@ ClusterStatus Client::Survey() {
 }
 
 JobStatus Client::Await(JobStatus status, const std::function<void(const JobStatus&)>& on_progress) {
-  for (double known_at = caller_->Now(); !HasEnded(status);) {
+  std::optional<double> unknown_since;
+  for (double known_at = caller_->Now(), faulty_at = known_at; !HasEnded(status);) {
     on_progress(status);
+    const double now = caller_->Now();
+    if (status.has_store_fault()) faulty_at = now;
+    // Each new leader needs a while to find the ending unknown, which must not begin the wait again.
+    if (now - faulty_at > kTakeOverStuckSeconds) unknown_since.reset();
     if (!status.ending_is_unknown()) {
-      known_at = caller_->Now();
-    } else if (caller_->Now() - known_at >= caller_->PatienceWithJob()) {
+      known_at = now;
+    } else if (unknown_since = unknown_since.value_or(known_at);
+               now - *unknown_since >= caller_->PatienceWithJob()) {
       throw UnknownEndingError(status);
     }
     status = Watch(status.job_id(), std::chrono::seconds(1));

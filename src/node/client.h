@@ -34,6 +34,8 @@ class Client {
                    const std::function<void(const JobStatus&)>& on_waiting = {});
   // Returns when the job has ended, or after `wait`.
   JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
+  // Returns at once, and queues no job again that a cancel has taken off the queue.
+  JobStatus Look(const std::string& job_id);
   // Stops the job in this process where it is, and it shows as queued. One that is already ending goes on.
   JobStatus Halt(const std::string& job_id);
   // Returns when the job has ended, as cancelled or otherwise.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <format>
+#include <regex>
 
 #include "delta/layout.h"
 #include "plan/build.h"
@@ -58,6 +59,22 @@ std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
   const size_t name = spec.out().rfind('/') + 1;
   return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
+}
+
+std::optional<std::string> OutputAround(const std::string& state_url) {
+  const size_t slash = state_url.rfind('/');
+  const std::string name = state_url.substr(slash + 1);
+  if (name == delta::kStateFolder) return state_url.substr(0, slash);
+  std::smatch file;
+  if (!std::regex_match(name, file, std::regex(R"(\.([^/]+)\.nearjoin)"))) return std::nullopt;
+  return state_url.substr(0, slash + 1) + file.str(1);
+}
+
+bool IsSamePlace(const std::string& one, const std::string& other) {
+  if (!one.starts_with('/') || !other.starts_with('/') || one == other)
+    return one == other && (one.starts_with('/') || IsS3(one));
+  const std::string real = FollowLinks(one);
+  return !real.empty() && real == FollowLinks(other);
 }
 
 std::string FileBehindLinks(const std::string& out) {

@@ -1,6 +1,7 @@
 // Where a job's files lie in the store. docs/formats.md gives the layout.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "plan/plan.pb.h"
@@ -21,8 +22,13 @@ inline std::string JobOfJobRun(const std::string& run) { return run.substr(0, ru
 
 inline constexpr const char* kWorkingFolder = "scratch";
 
-// Where a job without a cluster keeps its records: inside or beside its output.
+// Where a job without a cluster keeps its records: inside or beside its output, which is no link to a file.
+// See job/linked_output.h.
 std::string LocalStateUrl(const JobSpec& spec);
+// The output whose records those are. Empty if no job without a cluster keeps any there.
+std::optional<std::string> OutputAround(const std::string& state_url);
+// By way of links. False for anything but two URLs.
+bool IsSamePlace(const std::string& one, const std::string& other);
 std::string FileBehindLinks(const std::string& out);
 // What all jobs for one .parquet output share. It lies beside the file that links lead to.
 std::string FindSideFolder(const JobSpec& spec);
@@ -30,6 +36,10 @@ inline constexpr const char* kRunsFolder = "runs";
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
 inline constexpr const char* kPlanName = "plan.json";
+// Has the records of commands that were put off. See Ledger::NoteTry.
+inline std::string TriesFolder(const std::string& state_url, const std::string& job_id) {
+  return JobFile(state_url, job_id, kWorkingFolder) + "/tries";
+}
 
 // Each generation of builds and each revision of the plan has its own two folders, since it cuts the work in
 // its own way.

@@ -178,10 +178,10 @@ TEST(Twins, CleanTakesADeadDraftButNotAJobThatIsAcceptedWithItsIdMeanwhile) {
     SteppedStore& store = commands.store;
     const Plan dead = Draft(store, commands.Request("night"), commands.pool)->plan;
     std::optional<Plan> accepted;
-    store.now_ms = 10;
+    store.now_ms = int64_t{8} * 24 * 3600 * 1000;
     store.during_pause = [&] { accepted = Admit(store, commands.Request("night"), commands.pool)->plan; };
     std::tie(store.pause_at, store.is_counting) = std::pair(pause_at, true);
-    Clean(store, {.out = commands.out, .retention_ms = 5, .now_ms = 10, .dry_run = false}, commands.pool);
+    Clean(store, {.out = commands.out, .retention_ms = 5, .now_ms = store.now_ms, .dry_run = false}, commands.pool);
     store.is_counting = false;
     if (!accepted) {
       EXPECT_FALSE(SeesOutput(store, dead));

@@ -44,11 +44,25 @@ void Validate(const Request::Submit& submit, const std::string& state_url) {
 }
 
 // If the share was gone for a moment, the marker lies under its mount point, where no node would find it.
-void RequireMarker(GuardedStore& store, const Plan& draft) {
+void RequireMarker(GuardedStore& store, Store& held, const Plan& draft) {
   if (IsS3(draft.spec().out())) return;
   store.Prove();
-  if (SeesOutput(store, draft)) return;
+  if (SeesOutput(held, draft)) return;
   throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not there", JobMarkerUrl(draft)));
+}
+
+std::string KeyOf(Request::Submit submit) {
+  submit.clear_landmark();
+  return submit.SerializeAsString();
+}
+
+// Of a job that is not in the queue, and that nobody has asked to go on.
+JobStatus ShelvedStatusOf(const Plan& plan) {
+  JobStatus status = StatusOf(plan);
+  status.set_state(JobStatus::RUNNING);
+  status.set_ending_is_unknown(true);
+  SetWaitingForStore(status, "a cancel could not prove its ending; `nearjoin wait` looks again");
+  return status;
 }
 
 int64_t AgeUs(Runtime& runtime, double asked_at) {
@@ -68,7 +82,7 @@ JobStatus StatusOf(const Request::Submit& submit, int64_t submitted_us) {
 Detached ClientService::OnRequest(Address client, Request request) {
   std::vector<Caller> callers{{client, request.number()}};
   const Request::Submit& submit = request.submit();
-  const std::string key = submit.SerializeAsString();
+  const std::string key = KeyOf(submit);
   Response response;
   try {
     if (request.has_submit()) {
@@ -93,8 +107,9 @@ Detached ClientService::OnRequest(Address client, Request request) {
     } else if (request.has_cancel()) {
       *response.mutable_job() = co_await Cancel(request.cancel());
     } else {
-      *response.mutable_job() =
-          co_await Watch(request.watch().job_id(), request.watch().wait_ms() / 1000.0, false);
+      const Request::Watch& watch = request.watch();
+      *response.mutable_job() = co_await Watch(watch.job_id(), watch.wait_ms() / 1000.0,
+                                               watch.only_looks() ? Purpose::kToLook : Purpose::kToFollow);
     }
   } catch (const Error& error) {
     *(MayPass(error) ? response.mutable_try_again() : response.mutable_failure()) = ToFailure(error);
@@ -115,11 +130,31 @@ Detached ClientService::OnRequest(Address client, Request request) {
     co_await queue_.AwaitHistory().Within(scope_.life());
     if (!co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
   }
-  if (request.has_submit()) callers = pending_.extract(key).mapped().callers;
-  Send(callers, response);
+  if (!request.has_submit()) co_return Send(callers, response);
+  const Pending answered = std::move(pending_.extract(key).mapped());
+  Send(answered.callers, response);
+  if (!response.has_try_again() || queue_.Knows(submit.job_id())) co_return;
   // A client that is told to try again may give up. If the job is accepted after all, that hides this entry.
-  if (request.has_submit() && response.has_try_again() && !queue_.Knows(submit.job_id()))
-    remember(response.try_again());
+  remember(response.try_again());
+  if (queue_.state_url() != LocalStateUrl(submit.spec())) KeepPlace(answered);
+}
+
+Detached ClientService::KeepPlace(Pending command) {
+  const std::string job_id = command.submit.job_id();
+  JobSpec& spec = *command.submit.mutable_spec() = WithoutListings(command.submit.spec());
+  for (auto [other, end] = put_off_.equal_range(job_id); other != end; ++other) {
+    if (other->second.asked_at < command.asked_at + kBeatSeconds &&
+        IsSameJob(other->second.submit.spec(), spec))
+      co_return;
+  }
+  put_off_.emplace(job_id, command);
+  co_await scope_.Insist([ledger = Ledger(runtime_.store(), queue_.state_url()), job_id, spec,
+                          name = runtime_.Random(),
+                          age_us = std::bind_front(AgeUs, std::ref(runtime_), command.asked_at)] {
+    ledger.NoteTry(job_id, spec, name, age_us());
+  });
+  co_await scope_.Sleep(kForgetSeconds);
+  put_off_.erase(job_id);
 }
 
 void ClientService::Send(const std::vector<Caller>& callers, const Response& response) {
@@ -226,6 +261,7 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   }
   if (refusal) admission = co_await Refuse(pending, *refusal);
   unsettled_.erase(admission->plan.job_id());
+  put_off_.erase(admission->plan.job_id());
   // A job without an id may take up an interrupted one, whose deadline no longer holds.
   if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
   if (!admission->ending && admission->plan.steps().empty() &&
@@ -259,6 +295,12 @@ ClientService::Pending ClientService::FirstCommand(Pending one) const {
         IsSameJob(other.submit.spec(), one.submit.spec()))
       one = other;
   }
+  for (auto [other, end] = put_off_.equal_range(one.submit.job_id()); other != end; ++other) {
+    if (other->second.asked_at >= one.asked_at || !IsSameJob(other->second.submit.spec(), one.submit.spec()))
+      continue;
+    one.asked_us = other->second.asked_us;
+    one.asked_at = other->second.asked_at;
+  }
   return one;
 }
 
@@ -273,7 +315,8 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
                           .nonce = runtime_.Random(),
                           .experience = queue_.CurrentExperience(),
                           .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at),
-                          .other_jobs = queue_.jobs().size() + pending_.size() - 1};
+                          .other_jobs = queue_.jobs().size() + pending_.size() - 1,
+                          .landmark = submit.landmark()};
     // Without these it only looks for an earlier job with this id.
     if (roster_.complete() && !Obstacle(submit)) {
       submission.machines = roster_.Machines();
@@ -309,10 +352,11 @@ Future<Admission> ClientService::Accept(Plan draft) {
     try {
       co_return co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft, tries,
                                      prove_lead = hooks_.prove_lead] {
-        RequireMarker(store, draft);
+        const auto held = HoldRecords(store, draft);
+        RequireMarker(store, *held, draft);
         // After the marker, so that any later leader finds that before it refuses the job.
         prove_lead();
-        return nearjoin::Accept(store, draft, pool, tries > 1);
+        return nearjoin::Accept(*held, draft, pool, tries > 1);
       });
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) unsettled_.insert(draft.job_id());
@@ -357,7 +401,7 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
   const std::string& job_id = cancel.job_id();
   ValidateJobId(job_id);
   // The real state folder may have this job too, and would never learn of the cancel.
-  if (!cancel.has_spec() && MayLackShares() && !HasEnded(co_await Watch(job_id, 0, false)) &&
+  if (!cancel.has_spec() && MayLackShares() && !HasEnded(co_await Watch(job_id, 0, Purpose::kToFollow)) &&
       !co_await opinions_.ReadConfirmation().Within(scope_.life())) {
     throw Error(
         ErrorKind::kUsage,
@@ -378,21 +422,24 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
     NoteForestalled(winner);
   }
   // If the outcome cannot be stored, the client hears why, and that the job has not ended.
-  const JobStatus status = co_await Watch(job_id, kWaitingAnswerSeconds, true);
+  const JobStatus status = co_await Watch(job_id, kWaitingAnswerSeconds, Purpose::kToCancel);
   if (status.ending_is_unknown()) co_await queue_.Shelve(job_id).Within(scope_.life());
   co_return status;
 }
 
 // Answers when the job ends, or after `seconds`.
-Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool cancels) {
+Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, Purpose purpose) {
   ValidateJobId(job_id);
+  const bool cancels = purpose == Purpose::kToCancel;
   if (const JobStatus* ended = queue_.FindEnded(job_id)) co_return *ended;
   QueuedJob* job = queue_.Find(job_id);
   if (job == nullptr) {
     const bool is_confirmed = opinions_.state_is_confirmed();
-    auto admission = co_await scope_.Try([&store = runtime_.store(), state_url = queue_.state_url(), job_id] {
-      return Readmit(store, state_url, job_id);
-    });
+    auto admission =
+        co_await scope_.Try([&store = runtime_.store(), state_url = queue_.state_url(), job_id, purpose] {
+          return Readmit(store, state_url, job_id, purpose == Purpose::kToLook);
+        });
+    if (admission && admission->is_shelved) co_return ShelvedStatusOf(admission->plan);
     for (Pending& pending : pending_ | std::views::values) {
       if (admission || pending.submit.job_id() != job_id) continue;
       if (!cancels || pending.fate == Pending::Fate::kRefused)
@@ -406,11 +453,11 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     }
     // It may have been accepted here while the store was being read.
     if (!admission && (queue_.Find(job_id) != nullptr || queue_.FindEnded(job_id) != nullptr))
-      co_return co_await Watch(job_id, seconds, cancels);
+      co_return co_await Watch(job_id, seconds, purpose);
     if (!admission && !is_confirmed) throw UnconfirmedError(queue_.state_url());
     if (!admission && runtime_.Now() < knows_submits_at_) {
       co_await scope_.Sleep(kBeatSeconds);
-      co_return co_await Watch(job_id, seconds, cancels);
+      co_return co_await Watch(job_id, seconds, purpose);
     }
     if (!admission) throw NoJobError(job_id, queue_.history(), runtime_.WallMicros());
     job = Enqueue(*admission);
@@ -448,7 +495,7 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     Outcome outcome;
     *outcome.mutable_status() = std::move(**stored);
     hooks_.end(*job, std::move(outcome));
-    co_return co_await Watch(job_id, kShortDrainSeconds + 2 * kWaitingAnswerSeconds, false);
+    co_return co_await Watch(job_id, kShortDrainSeconds + 2 * kWaitingAnswerSeconds, Purpose::kToFollow);
   }
   co_return ended != nullptr ? *ended : hooks_.status_of(*job);
 }

@@ -46,6 +46,8 @@ class ClientService {
  private:
   using Caller = std::pair<Address, uint64_t>;  // With the number of its request.
 
+  enum class Purpose : uint8_t { kToLook, kToFollow, kToCancel };
+
   // A submit that has not been accepted or refused. A client repeats one that takes long.
   struct Pending {
     Request::Submit submit;
@@ -64,6 +66,8 @@ class ClientService {
   void NoteForestalled(const Admission& winner);
   // Of the commands that wait for this job's acceptance, the one that began first.
   Pending FirstCommand(Pending one) const;
+  // Of a command that is told to try again, and may give up. Its retry may come from anywhere, to any leader.
+  Detached KeepPlace(Pending command);
   Future<Admission> Draft(const Pending& pending);
   Future<Admission> Accept(Plan draft);
   bool IsWaiting(const Plan& plan);
@@ -73,7 +77,7 @@ class ClientService {
   // The job in the queue, or nothing if it has ended.
   QueuedJob* Enqueue(Admission& admission);
   Future<JobStatus> Cancel(Request::Cancel cancel);
-  Future<JobStatus> Watch(std::string job_id, double seconds, bool cancels);
+  Future<JobStatus> Watch(std::string job_id, double seconds, Purpose purpose);
   void Send(const std::vector<Caller>& callers, const Response& response);
 
   GuardedRuntime& runtime_;
@@ -83,8 +87,9 @@ class ClientService {
   Hooks hooks_;
   const std::optional<double> took_over_at_;
   const double knows_submits_at_;  // Those that waited on the leader before it have been repeated by then.
-  std::map<std::string, Pending> pending_;  // By request.
-  std::set<std::string> unsettled_;         // The ids under which a plan of this leader may yet land.
+  std::map<std::string, Pending> pending_;       // By request.
+  std::multimap<std::string, Pending> put_off_;  // Lately, by job id.
+  std::set<std::string> unsettled_;              // The ids under which a plan of this leader may yet land.
   InputSummer summer_{runtime_, std::bind_front(&ClientService::IsWaiting, this)};
   Scope scope_{runtime_};
 };

@@ -4,6 +4,7 @@
 
 #include "cluster/coordinator/table_watch.h"
 #include "delta/layout.h"
+#include "job/commit.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "plan/records.h"
@@ -122,7 +123,8 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
   if (!NamesUrl(plea)) {
     unfit_until_ = runtime_.Now() + kTakeOverSeconds;
   } else if (!epoch_ && !is_looking_ && runtime_.Now() >= may_relieve_at_) {
-    LookInto(plea);
+    const bool is_repeat = plea.silent_url().empty() && plea.marker_url() == relieved_.marker_url;
+    if (!is_repeat || runtime_.Now() >= relieved_.at + relieved_.pause) LookInto(plea);
   }
 }
 
@@ -131,9 +133,13 @@ Detached Election::LookInto(Plea plea) {
   const auto look = [&store = runtime_.store(), &pool = runtime_.store_pool(), state_url = state_url_, plea] {
     // The marker may be gone by now, which must not hide a share that hangs.
     if (!plea.silent_url().empty()) return ProbeStoreOf(store, plea.silent_url());
-    if (store.Stat(plea.marker_url())) return;
     const std::optional<Plan> plan = Ledger(store, state_url).ReadPlan(plea.job_id());
-    Require(plan && OpenOutput(store, *plan, pool)->FindPublished(), "a job's marker or its result");
+    Require(plan.has_value(), "the job that is stuck");
+    // A fault that this node meets too is the output's own, and no other leader would do better.
+    const auto output = OpenOutput(store, *plan, pool);
+    if (output->ReadHistory() == ending::Past::kThisRun) return;
+    Require(SeesOutput(store, *plan), "a job's marker or its result");
+    output->RequireWritableHistory();
   };
   const bool is_bucket = IsS3(plea.silent_url());
   const uint64_t overloads = runtime_.store().TimesOverloaded();
@@ -154,6 +160,10 @@ Detached Election::LookInto(Plea plea) {
     may_relieve_at_ = runtime_.Now() + kTakeOverStuckSeconds + kTakeOverSeconds;
   } else if (has_answer && Relieve()) {
     may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
+    // If the same job is stuck under both again and again, neither is to blame.
+    const bool is_repeat = std::exchange(relieved_.marker_url, plea.marker_url()) == plea.marker_url();
+    relieved_.pause = is_repeat ? 2 * relieved_.pause : kReliefPauseSeconds;
+    relieved_.at = runtime_.Now();
   }
   is_looking_ = false;
 }

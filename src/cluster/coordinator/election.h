@@ -84,6 +84,12 @@ class Election {
   int failed_rounds_ = 0;  // In a row.
   double outnumbered_since_ = runtime_.Now();
   double may_relieve_at_ = 0;  // For the sake of a plea.
+  // The last stuck job for whose sake it took over, and for how long it will not do so again.
+  struct {
+    std::string marker_url;
+    double at = 0;
+    double pause = 0;
+  } relieved_;
   bool will_relieve_ = false;
   std::optional<Error> fault_;
   Scope scope_{runtime_};

@@ -121,12 +121,19 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
                                                        std::optional<Address> leader) {
   std::optional<Admission> admission;
   std::optional<Error> refusal;
+  const auto is_unshared = std::make_shared<bool>();  // An error from another thread has lost its type.
   try {
-    admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission,
-                                     asker] {
-      return store.Confirm([&] { return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt; });
+    admission = co_await scope_.Try([=, &store = runtime_.store(), &pool = runtime_.store_pool()] {
+      try {
+        return store.Confirm(
+            [&] { return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt; });
+      } catch (const UnsharedFolder&) {
+        *is_unshared = true;
+        throw;
+      }
     });
   } catch (const Error& error) {
+    if (*is_unshared) throw UnsharedFolder(error.kind(), error.what(), error.hint());
     if (error.kind() == ErrorKind::kUnavailable || !asks_workers) throw;
     refusal = error;
   }
@@ -256,7 +263,8 @@ Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
                               .state_url = state_url_,
                               .machines = roster_.Machines(),
                               .nonce = runtime_.Random(),
-                              .min_workers = question.submit().min_workers()};
+                              .min_workers = question.submit().min_workers(),
+                              .landmark = question.submit().landmark()};
   Message answer;
   answer.mutable_opinion_answer()->set_number(question.number());
   try {

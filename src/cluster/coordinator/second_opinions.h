@@ -16,13 +16,9 @@
 #include "cluster/coordinator/table_watch.h"
 #include "cluster/scope.h"
 #include "job/admission.h"
+#include "job/landmark.h"
 
 namespace nearjoin {
-
-// The fault is this machine's, so the client goes on asking: a standby may yet come up.
-struct UnsharedFolder : Error {
-  using Error::Error;
-};
 
 class SecondOpinions {
  public:

@@ -54,12 +54,8 @@ def test_so_has_one_with_another_home_and_another_name_for_the_cluster(
 
 
 @pytest.mark.skipif(not CAN_MOUNT, reason="only root can give a command its own network")
-@pytest.mark.parametrize(
-    ("fate", "code", "rows"), [(signal.SIGSTOP, SUPERSEDED, 100), (signal.SIGKILL, 0, 50)]
-)
-def test_a_command_in_another_network_keeps_its_turn_while_it_lives(
-    nearjoin, start_cluster, small_tables, tmp_path, fate, code, rows
-):
+@pytest.mark.parametrize("fate", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_command_in_another_network_keeps_its_turn(nearjoin, start_cluster, small_tables, tmp_path, fate):
     cluster = start_cluster(1)
     join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
     earlier = [*join, "--job-id", "earlier", "-k", 1]
@@ -68,8 +64,8 @@ def test_a_command_in_another_network_keeps_its_turn_while_it_lives(
     first.send_signal(fate)
     os.waitid(os.P_PID, first.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
     nearjoin.run(*join, "-k", 2)
-    nearjoin.run(*earlier, code=code)
-    assert read_table(tmp_path / "out").num_rows == rows
+    nearjoin.run(*earlier, code=SUPERSEDED)
+    assert read_table(tmp_path / "out").num_rows == 100
 
 
 def test_ctrl_c_reports_no_commit_of_an_expired_job(nearjoin, start_cluster, small_tables, tmp_path):

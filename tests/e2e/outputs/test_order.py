@@ -11,10 +11,11 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from defects import A_PART, other_clock, paused_after
+from defects import A_PART, paused_after
 from deltalake import DeltaTable
 from harness import INPUT, SUPERSEDED, wait_until
 from oracle import read_table
+from test_retries import elsewhere
 
 QUERIES = 50
 PAIRS = 6
@@ -124,7 +125,7 @@ def test_a_retry_keeps_the_place_of_a_command_that_a_leader_or_its_machine_knows
     cluster.restart(leader)
     nearjoin.run(*join, "-k", 2)
     cluster.add_worker()
-    retry = nearjoin.start(*earlier, env=other_clock(tmp_path) if machine == "other" else {})
+    retry = nearjoin.start(*earlier, **elsewhere(tmp_path) if machine == "other" else {})
     assert (end_of(retry), k_of(tmp_path / "out")) == ((SUPERSEDED, 2) if keeps_its_place else (0, 1))
 
 

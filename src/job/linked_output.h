@@ -1,0 +1,22 @@
+// A job without a cluster is known by its output. If that is a link to a file, the job writes the file to
+// which it leads when the command begins. Its records lie beside that, where any spelling finds them.
+#pragma once
+
+#include <string>
+
+#include "plan/job.pb.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+// For a command without a cluster, before anything else. It also calls GatherRecords.
+JobSpec ResolveLinkedOutput(Store& store, JobSpec spec);
+
+// Earlier releases kept the records beside the link. This moves them beside the file, from the link that is
+// the output, and from any that an unfinished job's marker names. It is safe to repeat.
+void GatherRecords(Store& store, const JobSpec& spec);
+
+// Before a commit is told, since readers go by the link. Throws kUnavailable.
+void RequireLinkLeadsTo(const std::string& link, const std::string& file);
+
+}  // namespace nearjoin

@@ -1,0 +1,242 @@
+"""An id has the turn of its first try, however its retry is spelled and wherever that runs."""
+
+import json
+import shutil
+import signal
+
+import defects
+import pytest
+from defects import A_PART, THE_OUTCOME, Before, killed_at, paused_after
+from harness import INPUT, SUPERSEDED, UNAVAILABLE, USAGE, wait_until
+from oracle import read_table
+
+NIGHT = ["--job-id", "night", "-k", 1]
+SMALL = ["--threads", 1, "--memory", "1G"]
+THE_MARKER = "*/_put_if_absent.probe"
+
+
+def k_of(out):
+    return read_table(out).num_rows // 50
+
+
+def elsewhere(folder):
+    """Options for a command, which then has the home, the clock and the shared memory of another machine."""
+    own_memory = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-ec",
+        'mount -t tmpfs own /dev/shm; exec "$@"',
+        "-",
+    ]
+    return {"launcher": own_memory, "env": defects.other_clock(folder) | {"XDG_STATE_HOME": folder / "home"}}
+
+
+@pytest.fixture
+def join(small_tables):
+    return ["join", *small_tables, "--out"]
+
+
+@pytest.fixture
+def linked(nearjoin, join, tmp_path):
+    """A file with a result, and a link to it from another folder."""
+    file, link = tmp_path / "all/share/rows.parquet", tmp_path / "all/latest.parquet"
+    nearjoin.run(*join, file, "-k", 3)
+    link.symlink_to("share/rows.parquet")
+    return file, link
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("way", ["link", "linked folder", "moved folder"])
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_retry_is_the_same_job_by_any_spelling(nearjoin, join, tmp_path, name, way, is_replaced):
+    out = first = tmp_path / "share" / name
+    nearjoin.run(*join, out, "-k", 3)
+    if way == "link":
+        (first := tmp_path / f"latest-{name}").symlink_to(out)
+    if way == "linked folder":
+        (tmp_path / "current").symlink_to(out.parent)
+        first = tmp_path / "current" / name
+    killed_at(nearjoin, THE_OUTCOME, *join, first, *NIGHT)
+    if way == "moved folder":
+        out = out.parent.rename(tmp_path / "moved") / name
+    if is_replaced:
+        nearjoin.run(*join, out, "-k", 2)
+
+    nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED if is_replaced else 0)
+    assert k_of(out) == (2 if is_replaced else 1)
+
+
+def test_a_retry_while_the_share_is_away_forgets_nothing(nearjoin, join, linked, tmp_path):
+    file, link = linked
+    killed_at(nearjoin, THE_OUTCOME, *join, link, *NIGHT)
+    nearjoin.run(*join, link, "-k", 2)
+    away = file.parent.rename(tmp_path / "away")
+    nearjoin.run(*join, link, *NIGHT, code=USAGE)
+    away.rename(file.parent)
+
+    nearjoin.run(*join, link, *NIGHT, code=SUPERSEDED)
+    assert k_of(file) == 2
+
+
+def put_records_beside(link, file):
+    """As 0.4.0 had them: only the marker and the parts were beside the file."""
+    here, there = (path.with_name(f".{path.name}.nearjoin") for path in (file, link))
+    plan = json.loads((here / "jobs/night/plan.json").read_text())
+    del plan["nearjoinCrc32"]
+    plan |= {"format_version": 9, "state_url": str(there), "side_folder": str(here)}
+    plan["spec"]["out"] = str(link)
+    for record in there / "jobs/night/plan.json", there / "queue/night":
+        record.parent.mkdir(parents=True)
+        record.write_text(json.dumps(plan))
+    (here / "runs").mkdir()
+    run = (here / "jobs/night/scratch" / plan["run_id"]).rename(here / "runs" / plan["run_id"])
+    (marker,) = run.rglob("_put_if_absent.probe")
+    marker.write_text(marker.read_text().replace(str(here), str(there)))
+    for folder in "jobs", "queue":
+        shutil.rmtree(here / folder)
+
+
+@pytest.mark.parametrize("by_link", [True, False])
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_records_that_0_4_0_left_beside_a_link_are_found(nearjoin, join, linked, by_link, is_replaced):
+    file, link = linked
+    killed_at(nearjoin, A_PART, *join, file, *NIGHT)
+    put_records_beside(link, file)
+    out = link if by_link else file
+    if is_replaced:
+        nearjoin.run(*join, out, "-k", 2)
+
+    nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED if is_replaced else 0)
+    assert k_of(file) == (2 if is_replaced else 1)
+    assert sorted(path.name for path in link.parent.iterdir()) == ["latest.parquet", "share"]
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_job_that_has_lost_its_working_files_keeps_its_turn(nearjoin, join, tmp_path, is_replaced):
+    out = tmp_path / "out.parquet"
+    killed_at(nearjoin, A_PART, *join, out, *NIGHT)
+    shutil.rmtree(tmp_path / ".out.parquet.nearjoin/jobs/night/scratch")
+    if is_replaced:
+        nearjoin.run(*join, out, "-k", 2)
+
+    nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED if is_replaced else 0)
+    assert k_of(out) == (2 if is_replaced else 1)
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+def test_so_does_a_command_that_died_before_its_job_was_accepted(nearjoin, join, tmp_path, name):
+    out = tmp_path / name
+    killed_at(nearjoin, Before("*/plan.json"), *join, out, *NIGHT)
+    nearjoin.run(*join, out, "-k", 2)
+    assert nearjoin.json("clean", "--out", out, "--retention", "0s", "--delete")["unfinished_jobs"] == []
+    assert not any(tmp_path.rglob("*.probe"))
+
+    nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED)
+    assert k_of(out) == 2
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("moment", ["*/_clock.probe", THE_MARKER], ids=["probe", "marker"])
+def test_clean_spares_a_job_that_is_being_accepted(nearjoin, join, tmp_path, name, moment):
+    out = tmp_path / name
+    nearjoin.run(*join, out, "-k", 2)
+    job = paused_after(nearjoin, moment, *join, out, *NIGHT)
+    assert nearjoin.json("clean", "--out", out, "--retention", "0s", "--delete")["files"] == []
+    job.send_signal(signal.SIGCONT)
+    assert (job.wait(60), k_of(out)) == (0, 1)
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+def test_a_command_without_an_id_takes_no_earlier_turn(nearjoin, join, tmp_path, name):
+    out = tmp_path / name
+    killed_at(nearjoin, A_PART, *join, out, "-k", 1)
+    between = paused_after(nearjoin, A_PART, *join, out, "-k", 2)
+    nearjoin.run(*join, out, "-k", 1)
+    between.send_signal(signal.SIGCONT)
+    assert (between.wait(60), k_of(out)) == (SUPERSEDED, 1)
+
+
+def test_it_goes_on_beside_the_job_of_another_partition(nearjoin, join, tmp_path):
+    out = tmp_path / "out"
+    killed_at(nearjoin, A_PART, *join, out, "--partition", "day=1")
+    (run,) = out.glob("data/*")
+    killed_at(nearjoin, A_PART, *join, out, "--partition", "day=2")
+    assert nearjoin.json(*join, out, "--partition", "day=1")["run_id"] == run.name
+
+
+@pytest.mark.parametrize("retry", ["same home", "other user", "after a boot", "without the cluster"])
+def test_a_retry_after_exit_code_4_has_the_first_commands_place(
+    nearjoin, start_cluster, join, tmp_path, retry
+):
+    cluster, out = start_cluster(1, *SMALL), tmp_path / "out"
+    client = ["--cluster", cluster.file]
+    cluster.kill(cluster.coordinators[0])
+    nearjoin.run(*join, out, *NIGHT, *client, "--patience", 0.5, code=UNAVAILABLE)
+    cluster.restart(cluster.coordinators[0])
+    nearjoin.run(*join, out, "-k", 2, *client)
+    # A refusal of the retry gives no place up.
+    (rival := tmp_path / "file").touch()
+    out.rename(tmp_path / "aside")
+    rival.rename(out)
+    assert nearjoin.run(*join, out, *NIGHT, *client, code=None).returncode in (USAGE, INPUT)
+    out.unlink()
+    (tmp_path / "aside").rename(out)
+
+    env = {"XDG_STATE_HOME": tmp_path / "home"} if retry == "other user" else {}
+    env |= defects.other_clock(tmp_path) if retry == "after a boot" else {}
+    nearjoin.run(*join, out, *NIGHT, *client * (retry != "without the cluster"), env=env, code=SUPERSEDED)
+    assert k_of(out) == 2
+
+
+@pytest.mark.parametrize("retry", ["to the same leader", "to the next leader", "with other options"])
+def test_so_has_one_from_another_machine_if_a_leader_heard_that(
+    nearjoin, start_cluster, join, tmp_path, retry
+):
+    state, out = tmp_path / "state", tmp_path / "out"
+    cluster = start_cluster(1, *SMALL, "--state", state)
+    client = ["--cluster", cluster.file]
+    cluster.kill(cluster.workers[0])
+    wait_until(lambda: not cluster.status()["workers"][0]["alive"])
+    first = nearjoin.start(*join, out, *NIGHT, *client, "--patience", 100)
+    wait_until(lambda: any(state.glob("jobs/night/scratch/tries/*.json")))
+    first.kill()
+    first.wait()
+    if retry == "to the next leader":
+        defects.restart_with(cluster, cluster.coordinators[0])
+    cluster.restart(cluster.workers[0])
+    nearjoin.run(*join, out, "-k", 2, *client)
+
+    is_other = retry == "with other options"
+    options = ["--metric", "dot"] * is_other
+    nearjoin.run(
+        *join, out, *NIGHT, *options, *client, **elsewhere(tmp_path), code=0 if is_other else SUPERSEDED
+    )
+    assert k_of(out) == (1 if is_other else 2)
+    wait_until(lambda: not (state / "jobs/night/scratch").exists())
+
+
+def test_a_cluster_knows_a_retry_by_another_spelling(nearjoin, cluster, join, linked):
+    file, link = linked
+    night = ["--job-id", "spelled-twice", "--cluster", cluster.file]
+    assert nearjoin.json(*join, link, *night)["run_id"] == nearjoin.json(*join, file, *night)["run_id"]
+
+
+def test_a_cluster_spares_a_namesake_in_other_records_at_its_path(nearjoin, start_cluster, join, tmp_path):
+    state, out = tmp_path / "state", tmp_path / "out"
+    for machine, k in ("a", 1), ("b", 2):
+        cluster = start_cluster(1, *SMALL, "--state", state)
+        waiting = ["--job-id", "night", "--min-workers", 2, "--detach", "--cluster", cluster.file]
+        nearjoin.run(*join, out, "-k", k, *waiting)
+        cluster.down()
+        state.rename(tmp_path / machine)
+    for machine, k in ("a", 1), ("b", 2):
+        (tmp_path / machine).rename(state)
+        cluster = start_cluster(2, *SMALL, "--state", state)
+        nearjoin.run("wait", "night", "--cluster", cluster.file, "--patience", 5)
+        wait_until(lambda: not (state / "queue/night").exists())
+        nearjoin.run("clean", "--out", out, "--state", state, "--retention", "0s", "--delete")
+        cluster.down()
+        state.rename(tmp_path / machine)
+        assert k_of(out) == k
