@@ -1,5 +1,7 @@
 # APPROX: the rule from a quarter
 
+The halved margin, the size of the sample and the merging below are overruled by [the clusters that it left short](bugs/quarter-left-clusters-short.md) and [the memory that it took](bugs/merge-of-a-quarter-past-memory.md).
+
 Figures are measured on a Zen 5 whose cores were shared with other work, one run each, unless they are marked.
 
 ## The problem

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -73,6 +74,9 @@ struct Need {
   const char* description = "rows";  // For the refusal, if they pass the selection's bound.
   uint64_t likely_bytes = 0;         // In all, if they are many.
   uint64_t deals = 0;                // Stored answers count only if they rest on these Broadcasts::Deals.
+  // If set, it takes the place of Combine, and makes of several pieces one that is no larger than each may
+  // be.
+  std::function<Batch(const std::vector<Batch>&)> merge;
 };
 
 // For rows that are so much larger than the average that they pass a worker's room for them.

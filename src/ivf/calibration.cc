@@ -33,8 +33,6 @@ constexpr double kSpilledGroupShare = 0.25;
 constexpr double kSmallShortfall = 0.1;
 constexpr double kFalseStrays = 0.02;
 constexpr double kLeastPromise = 2;  // In what the recall lets go.
-// Beyond so many, a query's further matches tell little more.
-constexpr double kTellingMatches = 20;
 constexpr size_t kPieceBytes = 4 * kMiB;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
@@ -305,13 +303,6 @@ SecondRound SecondRoundOf(const Matches& sample, const Trial& first, const Ragge
   return second;
 }
 
-// A group gets the margin that it would get from the whole base. One for its fewer matches would take most
-// groups to the furthest match that they have.
-double CautionFor(const Matches& sample, uint32_t stand_for) {
-  const double matches = static_cast<double>(sample.lists.values.size()) / sample.lists.size();
-  return std::sqrt(matches / std::max(matches, std::min<double>(stand_for, kTellingMatches)));
-}
-
 // Prospects may be far too bright, as in few dimensions, or where the job allows few rows. So a stray must
 // show more promise than nearly all the queries that have their recall without it.
 StrayRule StrayRuleFor(const Lists& lists, Metric metric, const Matches& sample, double sought_share,
@@ -374,8 +365,7 @@ ProbeRule Calibrate(PackedLists packed, Metric metric, const Truth& truth, doubl
   if (spill) KeepWorstTenth(priorities, first.nearest, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
 
-  SecondRound second = SecondRoundOf(sample, Trial(router, sample, rule, pool), ratings, metric);
-  second.caution = CautionFor(sample, truth.stand_for);
+  const SecondRound second = SecondRoundOf(sample, Trial(router, sample, rule, pool), ratings, metric);
   ServeTheDoubtful(second, probed_recall, spill, rule);
   if (metric == Metric::kDot) ServeTheAbandoned(second, probed_recall, rule);
   for (size_t query = 0; query < ratings.size(); ++query) {
@@ -387,8 +377,10 @@ ProbeRule Calibrate(PackedLists packed, Metric metric, const Truth& truth, doubl
 
   // This comes after the reach: it favours the very lists of the sample's queries, and would hide a scattered
   // group's misses.
-  RaiseLimitsForClusters(lists, priorities, sample.lists, first.nearest, recall, second.caution, limits);
-  if (truth.stand_for > 0) RaiseLimitsForCheck(priorities, first.nearest, recall, limits);
+  RaiseLimitsForClusters(lists, priorities,
+                         truth.is_of_part ? WithLikelyHomes(sample.lists, first.nearest) : sample.lists,
+                         first.nearest, recall, limits);
+  if (truth.is_of_part) RaiseLimitsForCheck(priorities, first.nearest, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
   *rule.mutable_strays() =
       StrayRuleFor(lists, metric, sample, truth.sought_share, recall, Trial(router, sample, rule, pool));

@@ -25,9 +25,9 @@ struct Truth {
   std::vector<uint32_t> own_lists;
   double sought_share = 0;   // k over the base's rows.
   size_t exact_queries = 0;  // Further ones that have a match, and meet every row under any rule.
-  // If above 0, the matches are from a part of the base, and stand for a query's best so many. Other queries
-  // then have to measure the recall itself on the whole.
-  uint32_t stand_for = 0;
+  // The matches are from a part of the base. Other queries then have to measure the recall itself on the
+  // whole.
+  bool is_of_part = false;
 
   size_t CountMatched() const;
 };

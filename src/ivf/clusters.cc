@@ -21,6 +21,7 @@ constexpr double kCautionBeforeCheck = 1.25;
 // other queries, which would all pay for its limit. So it must fall short beyond chance. See
 // journal/thousands-of-tiles.md.
 constexpr size_t kMostNearPerMember = 3;
+constexpr size_t kUnseenPerSeen = 3;  // Neighbours, if the seen ones are from a quarter.
 
 using ListTest = std::function<bool(uint32_t list)>;
 
@@ -85,16 +86,15 @@ bool ClearlyFallShort(const Ragged<double>& lacks, std::span<const uint32_t> que
 // Each cluster that falls short gets higher limits, in all the lists that pass the test and that its queries
 // touch. Returns the highest limit that it set.
 double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, const Ragged<uint32_t>& homes,
-                  const Ragged<uint32_t>& probes, double recall, double caution,
-                  std::vector<double>& limits) {
+                  const Ragged<uint32_t>& probes, double recall, std::vector<double>& limits) {
   const Ragged<double> lacks = LacksOf(priorities, probes, limits);
   const std::vector<double> before = limits;
   const Ragged<uint32_t> clusters = ClustersAmong(passes, limits.size(), homes, probes);
-  const bool may_chain = PaysInMethod("chains", homes.values.size() < limits.size());
+  const bool may_chain = PaysInMethod("chains", priorities.values.size() < limits.size());
   double highest = 0;
   for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
     if (clusters[cluster].size() < kFewestInGroup) continue;
-    const double lack = LimitFor(lacks, clusters[cluster], recall, {caution});
+    const double lack = LimitFor(lacks, clusters[cluster], recall);
     if (lack <= 0) continue;
     const std::vector<uint32_t> touched = ListsTouchedBy(clusters[cluster], passes, homes, probes);
     const size_t near = std::ranges::count_if(CountUpTo(probes.size()), [&](uint32_t query) {
@@ -112,12 +112,25 @@ double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, cons
 
 }  // namespace
 
+Ragged<uint32_t> WithLikelyHomes(const Ragged<uint32_t>& homes, const Ragged<uint32_t>& probes) {
+  Ragged<uint32_t> all;
+  for (size_t query = 0; query < homes.size(); ++query) {
+    std::vector<uint32_t> own(homes[query].begin(), homes[query].end());
+    const size_t lone =
+        std::ranges::count_if(own, [&](uint32_t list) { return std::ranges::count(own, list) == 1; });
+    const auto nearest = probes[query].first(std::min(probes[query].size(), kUnseenPerSeen * lone));
+    own.insert(own.end(), nearest.begin(), nearest.end());
+    all.Append(own);
+  }
+  return all;
+}
+
 // Clusters are sought among tight lists and among busy ones too, since ordinary lists may link them all.
 void RaiseLimitsForClusters(const Lists& lists, const Ragged<double>& priorities,
                             const Ragged<uint32_t>& homes, const Ragged<uint32_t>& probes, double recall,
-                            double caution, std::vector<double>& limits) {
+                            std::vector<double>& limits) {
   const auto raise_among = [&](const ListTest& passes) {
-    return RaiseAmong(passes, priorities, homes, probes, recall, caution, limits);
+    return RaiseAmong(passes, priorities, homes, probes, recall, limits);
   };
   const std::vector<bool> tight = TightLists(lists);
   const double highest = raise_among([&](uint32_t list) { return tight[list]; });

@@ -39,7 +39,7 @@ void Serve(const SecondRound& sample, std::span<const uint32_t> group, double re
            double most_margin = 1) {
   rule.set_doubt(std::max(rule.doubt(), sample.next_reaches[group.back()]));
   rule.set_far_reach(
-      std::max(rule.far_reach(), LimitFor(sample.needed, group, recall, {sample.caution, most_margin})));
+      std::max(rule.far_reach(), LimitFor(sample.needed, group, recall, {.most = most_margin})));
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ inline constexpr double kDoubtedShare = 0.04;
 struct SecondRound {
   std::vector<double> next_reaches;  // See Outlook::NextReach.
   Ragged<double> needed;             // The least reach that finds each match; 0 if the first round does.
-  double caution = 1;                // For a group of them. See Leeway.
 };
 
 double ReachUnder(const ProbeRule& rule, double next_reach);

@@ -13,6 +13,7 @@
 #include "ivf/calibration.h"
 #include "ivf/limits.h"
 #include "ivf/sizing.h"
+#include "join/chunk_answers.h"
 #include "join/itinerary.h"
 #include "join/score_bounds.h"
 #include "join/stripe.h"
@@ -27,6 +28,8 @@ namespace {
 
 // Each meets every row, while the whole job waits.
 constexpr uint64_t kEnoughHeldOut = 1024;
+// So many pass a recall that is 0.006 short less than once in 100.
+constexpr uint64_t kHeldOutOnQuarter = 2048;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
 // A rule from few queries is uncertain by less than this factor.
@@ -56,6 +59,19 @@ uint64_t SampleKey(const Plan& plan, uint64_t position) { return Hash(position, 
 uint64_t LastKeyOf(const Plan& plan, uint64_t sampled) {
   const uint64_t queries = ExpectedMatches(plan.queries());
   return sampled >= queries ? UINT64_MAX : UINT64_MAX / queries * sampled;
+}
+
+// With the usual share of held-out queries.
+uint64_t SampleToLearnFrom(const Plan& plan, bool is_of_quarter) {
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  if (!PaysInMethod("full sample", true)) return std::min<uint64_t>(queries, ivf::kFewestInGroup);
+  const uint64_t fewest = ivf::FewestToVouch(plan.spec().recall());
+  uint64_t wanted = ivf::SampledQueries(queries, KOfMethod(plan.spec()));
+  // It takes a few tens of misses to tell a high recall.
+  if (is_of_quarter) wanted = std::max(wanted, std::clamp<uint64_t>(16 * fewest, 2048, 8192));
+  if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
+  // A quarter is held out, and the sample's size is a matter of chance.
+  return std::min(queries, std::max(wanted, fewest * 3 / 2));
 }
 
 std::span<const double> MeritsOf(const Candidates& best, size_t query) {
@@ -100,7 +116,7 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
 ivf::Truth TruthOf(bool held_out, const Plan& plan, const Batch& answers) {
   ivf::Truth truth{.queries = Rows{answers}.vectors(),
                    .sought_share = KOfMethod(plan.spec()) / static_cast<double>(ExpectedMatches(plan.base())),
-                   .stand_for = UsesQuarter(plan) && !held_out ? plan.spec().k() : 0};
+                   .is_of_part = UsesQuarter(plan) && !held_out};
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
     if (IsHeldOut(plan, KeysOf(*answers)[query]) != held_out) continue;
     const auto lists = OfQuery<uint32_t>(*answers, kNeighbourLists, query);
@@ -181,21 +197,27 @@ Probing Judged(const Plan& plan, const Lists& lists, ProbeRule rule, const ivf::
 
 }  // namespace
 
-uint64_t FewestSampledOnQuarter(const Plan& plan) {
-  // It takes a few tens of misses to tell a high recall.
-  const uint64_t wanted = 16 * ivf::FewestToVouch(plan.spec().recall());
-  return std::min(ExpectedMatches(plan.queries()), std::clamp<uint64_t>(wanted, 2048, 8192));
+uint64_t SampleSizeOnQuarter(const Plan& plan) {
+  const uint64_t size = SampleToLearnFrom(plan, /*is_of_quarter=*/true);
+  if (!PaysInMethod("full sample", true)) return size;
+  return std::min(ExpectedMatches(plan.queries()),
+                  std::max(size, size - size / kQueriesPerHeldOut + kHeldOutOnQuarter));
+}
+
+uint64_t HeldOutOnQuarter(const Plan& plan) {
+  const uint64_t size = SampleToLearnFrom(plan, /*is_of_quarter=*/true);
+  return ExpectedSampleSize(plan) - size + size / kQueriesPerHeldOut;
+}
+
+uint64_t BytesOfSampleAnswers(const Plan& plan) {
+  const uint64_t sampled = MostSampledQueries(plan, ExpectedSampleSize(plan));
+  const uint64_t held_out = MostSampledQueries(plan, HeldOutOnQuarter(plan));
+  return held_out * BytesOfAnswers(plan, NeighboursOfSampled(plan, true)) +
+         (sampled - held_out) * BytesOfAnswers(plan, NeighboursOfSampled(plan, false));
 }
 
 uint64_t UsualSampleSize(const Plan& plan) {
-  const uint64_t queries = ExpectedMatches(plan.queries());
-  if (!PaysInMethod("full sample", true)) return std::min<uint64_t>(queries, ivf::kFewestInGroup);
-  uint64_t wanted = ivf::SampledQueries(queries, KOfMethod(plan.spec()));
-  if (UsesQuarter(plan)) wanted = std::max(wanted, FewestSampledOnQuarter(plan));
-  if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
-  // A quarter is held out, and the sample's size is a matter of chance.
-  const uint64_t to_vouch = ivf::FewestToVouch(plan.spec().recall()) * 3 / 2;
-  return std::max(wanted, std::min(queries, to_vouch));
+  return UsesQuarter(plan) ? SampleSizeOnQuarter(plan) : SampleToLearnFrom(plan, /*is_of_quarter=*/false);
 }
 
 uint64_t ExpectedSampleSize(const Plan& plan) {
@@ -240,8 +262,10 @@ uint64_t QueriesPerHeldOut(uint64_t sampled) {
 }
 
 bool IsHeldOut(const Plan& plan, uint64_t key) {
-  const uint64_t period = UsesQuarter(plan) ? kQueriesPerHeldOut : QueriesPerHeldOut(UsualSampleSize(plan));
-  return plan.spec().nprobe() > 0 || key % period == 0;
+  if (UsesQuarter(plan))
+    return key % kQueriesPerHeldOut == 0 ||
+           key > LastKeyOf(plan, SampleToLearnFrom(plan, /*is_of_quarter=*/true));
+  return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(UsualSampleSize(plan)) == 0;
 }
 
 std::vector<uint32_t> WhichAre(bool held_out, const Plan& plan, std::span<const uint64_t> keys) {

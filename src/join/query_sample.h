@@ -13,7 +13,7 @@ namespace nearjoin {
 Batch SampleOf(const Plan& plan, const Rows& queries);
 // Whether the sampled query with this key measures the recall, and has no say in how far to probe.
 bool IsHeldOut(const Plan& plan, uint64_t key);
-// A large sample holds out a smaller share than this, but not under a quarter.
+// A large sample holds out a smaller share than this. Under a quarter, a small one holds out more.
 inline constexpr uint64_t kQueriesPerHeldOut = 4;
 uint64_t QueriesPerHeldOut(uint64_t sampled);
 // The numbers of the keys that are, or else of the others.
@@ -29,7 +29,10 @@ void KeepToQuarter(const Plan& plan, const Rows& queries, std::span<const uint64
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
 uint64_t LastSampleKey(const Plan& plan);
 // Under a quarter, the held-out queries alone vouch for the recall, and only the commit waits for them.
-uint64_t FewestSampledOnQuarter(const Plan& plan);
+uint64_t SampleSizeOnQuarter(const Plan& plan);
+uint64_t HeldOutOnQuarter(const Plan& plan);
+// What a reader's answers to that sample take.
+uint64_t BytesOfSampleAnswers(const Plan& plan);
 uint64_t UsualSampleSize(const Plan& plan);
 // An amendment may have made it larger.
 uint64_t ExpectedSampleSize(const Plan& plan);

@@ -49,7 +49,8 @@ struct JobShape {
   uint32_t lists = 0;
   double probes = 0;
   uint64_t sampled_queries = 0;
-  uint64_t enlarged_sample = 0;  // If matches are rare. No task holds all of it.
+  uint64_t enlarged_sample = 0;      // If matches are rare. No task holds all of it.
+  uint64_t sample_answer_bytes = 0;  // If not 0, each reader has the sample and so much of answers to it.
   bool has_index = false;
   bool reads_runs = false;  // Holders read their stripes from an index, so no reader keeps any of the base.
   bool seeks = false;       // Rows find their lists through zones.

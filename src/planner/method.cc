@@ -152,7 +152,7 @@ bool ProbingPaysInSmallBatch(const Plan& plan) {
 // Under a threshold or a filter on pairs, the matches in a quarter do not stand for all.
 bool QuarterServes(const Plan& plan, const Glancer& glance, Pool& store_pool) {
   const JobSpec& spec = plan.spec();
-  const uint64_t sampled = std::max(UsualSampleSize(plan), FewestSampledOnQuarter(plan));
+  const uint64_t sampled = SampleSizeOnQuarter(plan);
   if (spec.calibrate_on() == JobSpec::ALL || spec.nprobe() > 0 || HasThreshold(spec) ||
       !AllowsAllPairs(spec) || plan.approx().has_index() || spec.k() > kLargestKForQuarter ||
       MostSampledQueries(plan, sampled) * SampledRowBytes(plan.queries()) > kMostSharedSampleBytes)

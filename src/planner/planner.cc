@@ -9,6 +9,7 @@
 #include "join/query_sample.h"
 #include "kernel/coded_shard.h"
 #include "partition/assignment.h"
+#include "partition/quarter.h"
 #include "partition/row_weights.h"
 #include "plan/build.h"
 #include "plan/folders.h"
@@ -201,6 +202,7 @@ JobShape ShapeOf(const Plan& plan) {
       .probes = ExpectedProbes(plan.spec(), lists, plan.approx().likely_probes()),
       .sampled_queries = lists > 0 ? MostSampledQueries(plan, UsualSampleSize(plan)) : 0,
       .enlarged_sample = MostSampledQueries(plan, plan.amendment().sampled_queries()),
+      .sample_answer_bytes = UsesQuarter(plan) ? BytesOfSampleAnswers(plan) : 0,
       .has_index = plan.approx().has_index(),
       .seeks = Seeks(plan),
       .may_sieve = MaySieve(plan),

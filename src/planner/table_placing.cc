@@ -375,6 +375,9 @@ struct Placer : MemoryBudget {
     const uint64_t sample = (kCopiesOfSample + (layout.queries_on_scratch() ? 0 : 1)) *
                             shape.sampled_queries * shape.dims * shape.value_bytes;
     room.memory += sample - std::min(sample, working_bytes);
+    // A shared sample is kept as it came, and as rows.
+    if (shape.sample_answer_bytes > 0 && layout.exchanges_base())
+      room.memory += shape.sample_answer_bytes + 2 * shape.sampled_queries * shape.dims * shape.value_bytes;
     if (layout.query_bundles() > 0)
       add(true, shape.queries, kRangesPerBundle * layout.range_rows(), shape.query_bytes(), of_query);
     return room;

@@ -9,6 +9,7 @@
 
 namespace nearjoin {
 
+class Work;
 struct TaskInPlan;
 struct RunningTask;
 struct Yield;
@@ -22,6 +23,8 @@ struct StepKind {
   Yield (*run)(const RunningTask&) = nullptr;
   // What else it takes, given the rows of all its needs so far. It runs once that is nothing.
   std::vector<Need> (*further_needs)(const TaskInPlan&, const std::vector<Batch>&) = nullptr;
+  // A worker's reply to a selection of ANSWERS, which stand for the products of all its tasks.
+  Batch (*select_answers)(const Work&, const Step&, const Selection&) = nullptr;
 
   // A task is a block of queries, which its owner takes to the stripes. Many workers compute for it.
   bool is_block = false;

@@ -81,7 +81,7 @@ class Work {
   // For the families of steps.
   Rows RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const;
   Batch Listed(const Rows& chunk, const Broadcasts& broadcasts) const;
-  // What this worker's chunks have shown so far. It changes products, but not what they merge to.
+  // The best rows that this worker's chunks have had for the sample so far.
   ChunkAnswers& chunk_answers(Step::Kind kind) const {
     return kind == Step::ANSWER_QUARTER ? quarter_answers_ : held_out_answers_;
   }

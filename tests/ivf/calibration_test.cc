@@ -42,7 +42,7 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
 Truth Thinned(const Truth& truth) {
   Truth thin = truth;
   thin.lists = {};
-  thin.stand_for = Joiner::kNeighbours;
+  thin.is_of_part = true;
   for (size_t query = 0; query < truth.lists.size(); ++query)
     thin.lists.Append(std::array{truth.lists[query][query % 5], truth.lists[query][5 + query % 5]});
   return thin;
@@ -61,10 +61,46 @@ TEST(Calibration, FewMatchesThatStandForAllCostFewProbesAndPassTheCheck) {
       return Evaluate(lists, Metric::kL2, unseen, Calibrate(lists, Metric::kL2, truth, 0.9, {}, pool), pool);
     };
     const Quality whole = quality_from(seen), thin = quality_from(Thinned(seen));
-    EXPECT_LE(thin.share, 1.15 * whole.share);
+    // Small groups pay for their margins, which a test below demands.
+    EXPECT_LE(thin.share, (clusters == 1 ? 1.15 : 1.5) * whole.share);
     // The check has a quarter as many queries, and so twice the error.
     EXPECT_GE(thin.mean_recall - 3 * 2 * thin.standard_error, 0.9);
   }
+}
+
+// Of 24 large clusters among many small ones, with so many sampled queries each, at a recall of 0.9.
+size_t ClustersThatFewMatchesLeaveShort(size_t sampled) {
+  constexpr size_t kClusters = 4;
+  Pool pool(2);
+  Vectors base = Blobs(12000, kClusters, 0.2, 1, 1);
+  base.Append(Blobs(12000, 200, 0.2, 0, 1));
+  const Lists lists = TrainOnAll(base.matrix(), 600, 64, Metric::kL2, pool);
+  const Joiner joiner(base, lists, Metric::kL2);
+  const Vectors others = Blobs(300 * kClusters, kClusters, 0.2, 1, 3);
+  std::vector<Vectors> by_cluster(kClusters);
+  for (size_t row = 0; row < others.matrix().rows; ++row)
+    by_cluster[row % kClusters].Append({{others[row], others[row] + Vectors::kDims}});
+  std::vector<Truth> unseen(kClusters);
+  std::ranges::transform(by_cluster, unseen.begin(),
+                         [&](const Vectors& queries) { return joiner.Answer(queries); });
+  size_t short_ones = 0;
+  for (uint64_t seed = 4; seed < 10; ++seed) {
+    Vectors sample = Blobs(sampled * kClusters, kClusters, 0.2, 1, seed);
+    sample.Append(Blobs(900, 200, 0.2, 0, seed));
+    const ProbeRule rule = Calibrate(lists, Metric::kL2, Thinned(joiner.Answer(sample)), 0.9, {}, pool);
+    for (const Truth& cluster : unseen)
+      short_ones += Evaluate(lists, Metric::kL2, cluster, rule, pool).mean_recall < 0.9 ? 1 : 0;
+  }
+  return short_ones;
+}
+
+TEST(Calibration, FewMatchesGiveEachClusterTheWholeMargin) {
+  EXPECT_EQ(ClustersThatFewMatchesLeaveShort(70), 0);
+}
+
+// Fifty matches leave more to chance than any margin can cover.
+TEST(Calibration, FewMatchesStillShowWhichQueriesFormACluster) {
+  EXPECT_LE(ClustersThatFewMatchesLeaveShort(25), 4);
 }
 
 // The rule comes from queries that each find their neighbours in one list. The group's lie in many.

@@ -26,7 +26,7 @@ double LimitOfLinked(uint32_t missing, uint32_t others) {
     probes.Append(probed);
   }
   std::vector<double> limits(lists.spreads_size(), 1);
-  RaiseLimitsForClusters(lists, priorities, homes, probes, /*recall=*/0.95, /*caution=*/1, limits);
+  RaiseLimitsForClusters(lists, priorities, homes, probes, /*recall=*/0.95, limits);
   return limits[0];
 }
 

@@ -5,7 +5,7 @@
 namespace nearjoin {
 namespace {
 
-constexpr size_t kTalliesAtOnce = 4;
+constexpr size_t kMergedAtOnce = 4;
 
 }  // namespace
 
@@ -15,7 +15,11 @@ Gather::Gather(JobContext& context, std::vector<Need> needs, std::function<void(
   for (Need& need : needs) {
     const size_t products = need.tasks.size();
     missing_ += products;
-    collections_.push_back({need.selection.table()});
+    const auto combine = [work = context.work,
+                          table = need.selection.table()](const std::vector<Batch>& pieces) {
+      return Combine(pieces, table, work->pool());
+    };
+    collections_.push_back({need.merge ? need.merge : combine});
     inflows_.emplace_back(context, std::move(need), std::bind_front(&Gather::Add, this, inflows_.size()))
         .Allow(products);
   }
@@ -31,9 +35,9 @@ void Gather::Add(size_t number, Batch piece, size_t products) {
     return inflows_.clear();
   }
   collection.pieces.push_back(std::move(piece));
-  // Each keeper's tallies are as large as the sum of all.
-  if (AreTallies(collection.table) && collection.pieces.size() == kTalliesAtOnce)
-    collection.pieces = {Combine(collection.pieces, collection.table, context_.work->pool())};
+  // Each keeper's piece of these is as large as what all of them come to.
+  if ((need.merge || AreTallies(need.selection.table())) && collection.pieces.size() == kMergedAtOnce)
+    collection.pieces = {collection.combine(collection.pieces)};
   missing_ -= products;
   if (missing_ == 0) Finish();
 }
@@ -41,11 +45,10 @@ void Gather::Add(size_t number, Batch piece, size_t products) {
 void Gather::Finish() {
   scope_.Persist(
       0,
-      [work = context_.work, collections = std::exchange(collections_, {})] {
+      [collections = std::exchange(collections_, {})] {
         std::vector<Batch> batches;
         batches.reserve(collections.size());
-        for (const Collection& each : collections)
-          batches.push_back(Combine(each.pieces, each.table, work->pool()));
+        for (const Collection& each : collections) batches.push_back(each.combine(each.pieces));
         return batches;
       },
       [on_done = on_done_](std::vector<Batch> batches) { on_done(std::move(batches)); }, context_.OnError());

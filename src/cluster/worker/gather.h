@@ -18,7 +18,7 @@ class Gather {
 
  private:
   struct Collection {
-    Selection::Table table;
+    std::function<Batch(const std::vector<Batch>&)> combine;
     std::vector<Batch> pieces;
     uint64_t bytes = 0;  // Of those, if the selection has a bound.
   };

@@ -5,8 +5,8 @@
 
 #include "base/arithmetic.h"
 #include "exchange/tallies.h"
+#include "plan/steps.h"
 #include "work/step_kind.h"
-#include "work/steps/scan.h"
 
 namespace nearjoin {
 namespace {
@@ -70,9 +70,14 @@ void ProductStore::OnQuestion(const Caller& caller, const Question::Products& qu
   }
   if (tasks.empty()) return;
   if (table == Selection::ANSWERS) {
-    return context_.calls.Give(caller, [work = context_.work, tasks, selection = question.selection()] {
-      return Reply{.rows = SelectAnswers(*work, selection), .tasks = tasks};
-    });
+    return context_.calls.Give(
+        caller,
+        [work = context_.work, tasks, step = question.step(), selection = question.selection()] {
+          const Plan& plan = work->plan();
+          return Reply{.rows = KindAt(plan, step).select_answers(*work, StepAt(plan, step), selection),
+                       .tasks = tasks};
+        },
+        AreSmall(context_.plan(), question.step(), table));
   }
   if (AreTallies(table)) {
     return context_.calls.Give(

@@ -1,18 +1,26 @@
 // Answers the sample on each chunk, on the worker that read it. The calibrating queries meet the quarter, so
 // the rule waits for no stripe and not for the last read. The held-out ones meet every chunk. The merged
 // answers are the very same that blocks would find on stripes. See calibration.cc.
+//
+// A worker's ChunkAnswers stand for the products of all its tasks, and a merge takes them in as they come. So
+// the memory of neither grows with the chunks or the workers.
 #include "partition/quarter.h"
 
 #include "base/choices.h"
 #include "join/query_sample.h"
+#include "partition/base_sample.h"
 #include "work/steps/family.h"
 
 namespace nearjoin {
 namespace {
 
-// Each worker has a few MB of answers.
 constexpr uint32_t kKeepersPerMerge = 8;
+constexpr uint64_t kMergedBytes = 2 * kMiB;  // Of one merge's queries and their answers.
 constexpr double kOperationsPerSecond = 5e11;
+
+uint32_t NeighboursIn(const Plan& plan, const Step& answering) {
+  return NeighboursOfSampled(plan, answering.kind() == Step::ANSWER_HELD_OUT);
+}
 
 void AddAnswering(Plan& plan, Step::Kind kind, uint32_t chunks, uint64_t queries, StepNumber after) {
   const Fleet& fleet = plan.fleet();
@@ -24,7 +32,12 @@ void AddAnswering(Plan& plan, Step::Kind kind, uint32_t chunks, uint64_t queries
   answering.set_task_seconds(kReadSeconds + 2.0 * plan.base().dims() * static_cast<double>(queries) *
                                                 static_cast<double>(plan.layout().chunk_rows()) /
                                                 kOperationsPerSecond / fleet.threads());
-  const uint32_t merges = DivideUp(fleet.workers(), SizeOf("keepers of a merge", 1, kKeepersPerMerge));
+  const uint64_t bytes =
+      MostSampledQueries(plan, queries) *
+      (BytesOfAnswers(plan, NeighboursIn(plan, answering)) + SampledRowBytes(plan.queries()));
+  const uint32_t merges =
+      std::max<uint64_t>(DivideUp(fleet.workers(), SizeOf("keepers of a merge", 1, kKeepersPerMerge)),
+                         DivideUp(bytes, kMergedBytes));
   Step& merging = AddStep(plan, Step::MERGE_SAMPLE, merges, {NewestStep(plan)});
   merging.set_tasks_per_worker(1);
   merging.set_keeping(fleet.workers() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
@@ -34,7 +47,7 @@ void AddQuarter(Plan& plan) {
   if (!plan.layout().answers_at_readers()) return;
   if (plan.heritage().has_calibration()) return void(AddBroadcast(plan, Step::CALIBRATE));
   const uint64_t sampled = ExpectedSampleSize(plan);
-  const uint64_t held_out = sampled / kQueriesPerHeldOut;
+  const uint64_t held_out = HeldOutOnQuarter(plan);
   AddBroadcast(plan, Step::SHARE_SAMPLE, FindStep(plan, Step::READ_QUERIES));
   AddAnswering(plan, Step::ANSWER_QUARTER, ChunksOfQuarter(plan), sampled - held_out, std::nullopt);
   AddBroadcast(plan, Step::CALIBRATE, NewestStep(plan));
@@ -49,14 +62,9 @@ Yield ShareSample(const RunningTask& task) {
   return YieldOf(BytesProduct(SealBatch(bare, /*identity=*/0)));
 }
 
-// The sampled queries of a step that answers, or those of them whose keys are in the range.
-Rows QueriesOf(const RunningTask& task, const Step& answering, const Selection& keys) {
-  const Batch some = KeyedRows(task.broadcasts.sample).Select(keys);
-  return {Pick(some, WhichAre(answering.kind() == Step::ANSWER_HELD_OUT, task.plan, KeysOf(*some)))};
-}
-
-uint32_t NeighboursIn(const Plan& plan, const Step& answering) {
-  return NeighboursOfSampled(plan, answering.kind() == Step::ANSWER_HELD_OUT);
+// Those rows of the sample that a step answers.
+std::vector<uint32_t> QueriesOf(const RunningTask& task, const Step& answering) {
+  return WhichAre(answering.kind() == Step::ANSWER_HELD_OUT, task.plan, KeysOf(*task.broadcasts.sample));
 }
 
 std::vector<Need> RowsOfChunk(const TaskInPlan& task) {
@@ -65,26 +73,39 @@ std::vector<Need> RowsOfChunk(const TaskInPlan& task) {
 
 Yield AnswerOnChunk(const RunningTask& task) {
   NoteShortcut("quarter at the readers");
-  const Rows queries = QueriesOf(task, task.step, SelectRange(Selection::ROWS));
-  const Batch found = task.work.chunk_answers(task.step.kind())
-                          .Find(task.plan, task.broadcasts, queries, NeighboursIn(task.plan, task.step),
-                                task.input(), task.work.pool());
+  const std::vector<uint32_t> queries = QueriesOf(task, task.step);
+  task.work.chunk_answers(task.step.kind())
+      .Meet(task.plan, task.broadcasts, queries, NeighboursIn(task.plan, task.step), task.input(),
+            task.work.pool());
   Receipt receipt;
   receipt.mutable_counters()->set_pairs(queries.size() * task.input()->num_rows() /
                                         (task.broadcasts.spiller ? 2 : 1));
-  return YieldOf(found, std::move(receipt));
+  return YieldOf(Product(), std::move(receipt));
+}
+
+Batch SelectAnswers(const Work& work, const Step& step, const Selection& keys) {
+  return work.chunk_answers(step.kind()).Select(keys, work.pool());
 }
 
 Need AnswersOfChunks(const TaskInPlan& task) {
-  return AllOf(task.plan, task.step.after(0),
-               SelectShare(Selection::ROWS, task.index, task.step.tasks(), LastSampleKey(task.plan)));
+  const Plan& plan = task.plan;
+  Need need = AllOf(plan, task.step.after(0),
+                    SelectShare(Selection::ANSWERS, task.index, task.step.tasks(), LastSampleKey(plan)));
+  const uint32_t k = NeighboursIn(plan, StepAt(plan, need.step));
+  need.likely_bytes =
+      plan.fleet().workers() * BytesOfAnswers(plan, k) * ExpectedSampleSize(plan) / task.step.tasks();
+  need.merge = [k](const std::vector<Batch>& answers) { return MergeAnswers(answers, k); };
+  return need;
 }
 
-Yield MergeAnswers(const RunningTask& task) {
+Yield FinishAnswers(const RunningTask& task) {
   const Need need = AnswersOfChunks(task);
-  const Step& answering = StepAt(task.plan, need.step);
-  return YieldOf(AnswersOf(task.plan, MergeChunkAnswers(QueriesOf(task, answering, need.selection),
-                                                        task.input(), NeighboursIn(task.plan, answering))));
+  std::vector<uint32_t> own = QueriesOf(task, StepAt(task.plan, need.step));
+  std::erase_if(own, [&, keys = KeysOf(*task.broadcasts.sample)](uint32_t row) {
+    return !RangeOf(need.selection, keys[row]);
+  });
+  const Rows queries{Pick(task.broadcasts.sample, std::move(own))};
+  return YieldOf(AnswersOf(task.plan, {queries, CandidatesOf(task.input(), KeysOf(*queries.batch))}));
 }
 
 }  // namespace
@@ -95,6 +116,7 @@ Family QuarterSteps() {
                     .activity = activity,
                     .needs = RowsOfChunk,
                     .run = AnswerOnChunk,
+                    .select_answers = SelectAnswers,
                     .has_small_products = true};
   };
   return {AddQuarter,
@@ -106,7 +128,7 @@ Family QuarterSteps() {
            answering(Step::ANSWER_QUARTER, "answering a sample on a quarter"),
            answering(Step::ANSWER_HELD_OUT, "answering held-out queries"),
            {Step::MERGE_SAMPLE, "merging a sample's answers",
-            [](const TaskInPlan& task) { return std::vector{AnswersOfChunks(task)}; }, MergeAnswers}}};
+            [](const TaskInPlan& task) { return std::vector{AnswersOfChunks(task)}; }, FinishAnswers}}};
 }
 
 }  // namespace nearjoin

@@ -114,6 +114,16 @@ Yield Scan(const RunningTask& task) {
   return YieldOf(Product(), std::move(receipt));
 }
 
+Batch SelectAnswers(const Work& work, const Step& /*scan*/, const Selection& selection) {
+  const auto block = static_cast<uint32_t>(selection.ranges().at(0).first());
+  Floors floors;
+  // Floors only save bytes, so damaged ones count as none.
+  IgnoringErrors([&] {
+    Require(floors.ParseFromString(Unseal(selection.floors(), Hash(work.plan().run_id(), block))), "floors");
+  });
+  return RowOf(work.running_answers().Above(block, floors, selection.reply_bytes(), work.identity()), block);
+}
+
 std::vector<Need> QueriesOfBlock(const TaskInPlan& task) {
   return NeedsOfKeptBlock(task.needs, task.plan, task.index);
 }
@@ -218,19 +228,9 @@ void KeepBlock(const Work& work, uint32_t block, const std::vector<Batch>& input
       block, OpenBlock(work.plan(), ScanOf(work.plan()), {}, {}, inputs, work.pool()).queries);
 }
 
-Batch SelectAnswers(const Work& work, const Selection& selection) {
-  const auto block = static_cast<uint32_t>(selection.ranges().at(0).first());
-  Floors floors;
-  // Floors only save bytes, so damaged ones count as none.
-  IgnoringErrors([&] {
-    Require(floors.ParseFromString(Unseal(selection.floors(), Hash(work.plan().run_id(), block))), "floors");
-  });
-  return RowOf(work.running_answers().Above(block, floors, selection.reply_bytes(), work.identity()), block);
-}
-
 Family ScanSteps() {
   return {AddScan,
-          {{.kind = Step::READ_BASE, .activity = "scoring", .run = Scan},
+          {{.kind = Step::READ_BASE, .activity = "scoring", .run = Scan, .select_answers = SelectAnswers},
            {Step::MERGE_ANSWERS, "merging the answers", QueriesOfBlock, WriteAnswers, NextReaders}}};
 }
 

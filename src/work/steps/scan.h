@@ -15,7 +15,4 @@ namespace nearjoin {
 std::vector<Need> NeedsOfKeptBlock(const Needs& needs, const Plan& plan, uint32_t block);
 void KeepBlock(const Work& work, uint32_t block, const std::vector<Batch>& inputs);
 
-// A reader's reply to a selection of ANSWERS.
-Batch SelectAnswers(const Work& work, const Selection& selection);
-
 }  // namespace nearjoin

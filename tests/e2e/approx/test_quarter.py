@@ -105,3 +105,8 @@ def test_a_quarter_that_lacks_the_neighbours_does_not_make_the_join_exact(nearjo
     assert report["method"] == "approx"
     assert report["recall"]["mean_probes"] < report["recall"]["lists"] / 10
     assert recalls(tmp_path / "out", documents, base, K).mean() >= 0.945
+
+
+def test_2048_held_out_queries_check_the_rule(nearjoin, tmp_path):
+    join = approx_join(tmp_path, clustered(9000, 0, seed=1)[0], clustered(BASE_ROWS, 0, seed=2)[0])
+    assert nearjoin.json(*join, *ON_QUARTER)["recall"]["sample_queries"] > 1900
