@@ -1,7 +1,9 @@
 """Reads pandas' frames and series, whose labels mean something to their user."""
 
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import lru_cache, partial
+from operator import getitem
 from typing import Any
 
 import numpy as np
@@ -106,26 +108,45 @@ def in_pieces(frame: Any, only: Collection[str]) -> Iterator[pa.Table]:
 def _pieces(frame: Any, options: str) -> Iterator[pa.Table]:
     """A column that Arrow cannot hold is left empty, unless the job may read it."""
     names = [str(name) for name in frame.columns]
-    slicers = []
-    for name, (_, column) in zip(names, frame.items(), strict=True):
-        try:
-            slicers.append(slicer(column))
-        except CONVERSION_ERRORS:
-            if may_be_read(name, names, column, options):
-                raise
-            slicers.append(pa.nulls(len(frame)).__getitem__)
+    slicers = [_lenient_slicer(column, str(name), names, options) for name, column in frame.items()]
     have_order = [bool(getattr(dtype, "ordered", False)) for dtype in frame.dtypes]
     for first in range(0, max(len(frame), 1), BATCH_ROWS):
         piece = pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
         yield pa.table(piece.columns, pa.schema(map(with_mark_of_order, piece.schema, have_order)))
 
 
+def _lenient_slicer(column: Any, name: str, names: Collection[str], options: str) -> Callable[[slice], Any]:
+    try:
+        return slicer(column)
+    except CONVERSION_ERRORS:
+        if not may_be_read(name, names, column, options):
+            return partial(getitem, pa.nulls(len(column)))
+        if column.dtype != object:
+            raise
+    named = np.fromiter((_with_named_keys(cell, name, options) for cell in column), object, len(column))
+    return slicer(type(column)(named, dtype=object, name=column.name))
+
+
+def _with_named_keys(cell: object, name: object, options: str) -> object:
+    """Of a dict that the options name only by its fields, the other fields are left empty."""
+    if not (isinstance(cell, dict) and isinstance(name, str)) or _is_named(name, options, as_a_whole=True):
+        return cell
+    unread = {key for key in cell if isinstance(key, str) and not _is_named(key, options)}
+    return {
+        key: None if key in unread else _with_named_keys(value, key, options) for key, value in cell.items()
+    }
+
+
+@lru_cache(maxsize=1024)
+def _is_named(name: str, options: str, as_a_whole: bool = False) -> bool:
+    # A filter doubles the quotes within a name.
+    pattern = re.sub('["`]', r"\g<0>{1,2}", re.escape(name)) + r'(?!["`]?\.)' * as_a_whole
+    return bool(re.search(rf"(?<!\w){pattern}(?!\w)", options, re.IGNORECASE))
+
+
 def may_be_read(name: str, names: Collection[str], cells: Iterable[object], options: str) -> bool:
     """Whether the job's `options` name this one of a table's columns, or it could be that of the vectors."""
-    # A filter doubles the quotes within a name.
-    pattern = re.sub('["`]', r"\g<0>{1,2}", re.escape(name))
-    is_named = re.search(rf"(?<!\w){pattern}(?!\w)", options, re.IGNORECASE)
-    return bool(is_named) or ("vector" not in names and any(map(_is_vector, cells)))
+    return _is_named(name, options) or ("vector" not in names and any(map(_is_vector, cells)))
 
 
 def _is_vector(cell: object) -> bool:

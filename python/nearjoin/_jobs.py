@@ -114,7 +114,9 @@ def _search(
             arguments |= {"copies_folder": folder.url(""), "copies_digest": folder.digest()}
         try:
             with folder.guard_writer() as held:
-                report = run(command, arguments, progress, copies, inherited=[held])
+                report = run(
+                    command, arguments, progress, copies, inherited=[held], keeps_out=out is not None
+                )
         except Error as error:
             if iceberg and error.job_id:
                 iceberg.tidy(for_iceberg["partition"])

@@ -42,6 +42,7 @@ def run(
     copies: Mapping[str, str] | None = None,
     stdin: int = subprocess.DEVNULL,
     inherited: Iterable[int] = (),
+    keeps_out: bool = True,
 ) -> Report:
     """`copies` has the caller's name for each file that stands in for a table.
 
@@ -49,7 +50,7 @@ def run(
     """
     options = dict(options)
     variables: Any = options.pop("environment", {})
-    in_python = partial(reword, arguments=options, copies=copies or {})
+    in_python = partial(reword, arguments=options, copies=copies or {}, keeps_out=keeps_out)
     environment = os.environ | variables
     environment["NEARJOIN_PARENT"] = str(os.getpid())  # The program stops if this one ends.
     with tempfile.TemporaryFile() as output, _long_texts_in_files(options) as (passed, files):

@@ -6,6 +6,7 @@ import sys
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from importlib import import_module
+from itertools import chain
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any
@@ -137,6 +138,8 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
         return _in_pieces(table.schema, _own_batches(table))
     if not hasattr(table, "__arrow_c_stream__"):
         return None
+    if is_spark(table):
+        return _scan_spark(table)
     try:
         reader = pa.RecordBatchReader.from_stream(table)
     except pa.ArrowInvalid:  # It is one column, and no table.
@@ -144,18 +147,16 @@ def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[p
         return _in_pieces(vectors.schema, vectors.to_batches())
     except OSError as error:
         raise ValueError(*error.args) from error
-    except AssertionError:
-        if not is_spark(table):
-            raise
-        return _scan_spark_with_times(table)
     return _in_pieces(reader.schema, reader)
 
 
-def _scan_spark_with_times(frame: Any) -> Iterator[pa.Table]:
-    """Spark's own stream, but with the time zone that its schema lacks."""
+def _scan_spark(frame: Any) -> Iterator[pa.Table]:
+    """Its batches tell their types. Its stream may declare others, which Arrow's C interface would trust."""
+    batches = _own_batches(import_module("pyspark.sql.interchange")._get_arrow_array_partition_stream(frame))
+    if (first := next(batches, None)) is not None:
+        return _in_pieces(first.schema, chain([first], batches))
     to_schema = import_module("pyspark.sql.pandas.types").to_arrow_schema
-    batches = import_module("pyspark.sql.interchange")._get_arrow_array_partition_stream(frame)
-    return _in_pieces(to_schema(frame.schema, timezone="UTC"), _own_batches(batches))
+    return _in_pieces(to_schema(frame.schema, timezone="UTC"), ())
 
 
 def _own_batches(reader: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

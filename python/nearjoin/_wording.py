@@ -28,8 +28,12 @@ COMMAND = r"(?<=: )nearjoin \w+ --.*"
 OPTION = r"(?<![^\s(])(?:--[a-z][a-z-]*|-k)(?![\w/-])"
 
 
-def reword(text: str, arguments: Mapping[str, object], copies: Mapping[str, str]) -> str:
+def reword(
+    text: str, arguments: Mapping[str, object], copies: Mapping[str, str], keeps_out: bool = True
+) -> str:
     """`copies` has the caller's name for each file that stands in for a table."""
+    if not keeps_out:
+        text = re.sub(", all listed in .*", "; pass `out` to keep a list of all", text)
     own = [os.fspath(value) for value in arguments.values() if isinstance(value, str | os.PathLike)]
     kept = {value: value for value in own if " -" in value}
     known = {**kept, **PHRASES, **copies}

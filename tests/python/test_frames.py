@@ -152,3 +152,21 @@ def test_an_empty_array_makes_no_floats_of_a_column_of_ids(form):
     queries = pd.DataFrame({"id": [0, 1], "vector": list(QUERIES[:2]), "seen": seen})
     found = nearjoin.join(queries, BASE, 1, query_columns="seen").to_arrow().sort_by("query_id")
     assert found["query_seen"].to_pylist() == [[], [2**60 + 1]]
+
+
+def test_a_field_that_arrow_cannot_hold_matters_only_if_it_is_read():
+    notes = [{"stars": row, "shop": {"mcc": 7, "year": year}} for row, year in enumerate([2020, "unknown"])]
+    base = pd.DataFrame({"id": [0, 1], "vector": list(BASE[:2]), "notes": notes})
+    found = nearjoin.join(QUERIES[:1], base, base_where="notes.stars > 0", base_columns="notes.shop.mcc")
+    assert found.to_arrow().select([2, 4]).to_pylist() == [{"base_id": 1, "base_notes_shop_mcc": 7}]
+    for name in "notes", "notes.shop", "notes.shop.year":
+        with pytest.raises(nearjoin.InputError, match="base cannot be read"):
+            nearjoin.join(QUERIES, base, base_where="notes.stars > 0", base_columns=name)
+
+
+def test_a_warning_names_no_list_of_skipped_rows_that_is_gone(tmp_path, caplog):
+    for out in None, tmp_path / "out":
+        caplog.clear()
+        nearjoin.join(QUERIES, np.where(BASE > 3, np.nan, BASE), invalid="skip", out=out)
+        assert "invalid rows" in caplog.text
+        assert ("listed in" in caplog.text) == (out is not None)

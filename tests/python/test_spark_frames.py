@@ -23,6 +23,17 @@ rows = nearjoin.join([[0.0, 1.0]], base, base_columns=["at", "ats"]).to_arrow().
 assert [row["base_at"].timestamp() for row in rows] == [0, 1, 2]
 assert all(row["base_ats"] == [row["base_at"]] for row in rows)
 """,
+    "large strings": """
+spark.conf.set("spark.sql.execution.arrow.useLargeVarTypes", True)
+base = base.selectExpr("concat('m', id) AS id", "vector")
+assert nearjoin.join([[0.0, 1.0]], base).to_numpy().base_ids.tolist() == [["m0", "m1", "m2"]]
+""",
+    "a null struct beside a timestamp": """
+shops = spark.range(1).selectExpr("id", "named_struct('mcc', id) AS shop")
+base = base.join(shops, "id", "left").selectExpr("*", "timestamp_seconds(id) AS at")
+rows = nearjoin.join([[0.0, 1.0]], base, base_columns="shop").to_arrow()
+assert rows["base_shop"].to_pylist() == [{"mcc": 0}, None, None]
+""",
     "no exclusions": """
 pairs = spark.range(0).selectExpr("id AS query_id", "id AS base_id")
 assert len(nearjoin.join([[0.0, 1.0]], base, exclude=pairs)) == 3
