@@ -115,8 +115,7 @@ void CutRowGroups(const arrow::RecordBatch& batch, RowGroup whole, uint64_t most
 
 // Arrow casts integers only to a decimal that holds all of their type. From this one it goes by the values.
 std::shared_ptr<arrow::DataType> WithWidestDecimals(const std::shared_ptr<arrow::DataType>& type) {
-  if (type->id() == arrow::Type::LIST)
-    return arrow::list(type->field(0)->WithType(WithWidestDecimals(type->field(0)->type())));
+  if (arrow::is_list(type->id())) return arrow::large_list(WithWidestDecimals(type->field(0)->type()));
   if (!arrow::is_decimal(*type)) return type;
   return arrow::decimal256(arrow::Decimal256Type::kMaxPrecision,
                            static_cast<const arrow::DecimalType&>(*type).scale());
@@ -129,8 +128,8 @@ arrow::Type::type InnermostOf(const arrow::DataType& type) {
 }
 
 std::shared_ptr<arrow::DataType> WithDoubles(const arrow::DataType& type) {
-  if (type.id() != arrow::Type::LIST) return arrow::float64();
-  return arrow::list(type.field(0)->WithType(WithDoubles(*type.field(0)->type())));
+  return arrow::is_list(type.id()) ? arrow::large_list(WithDoubles(*type.field(0)->type()))
+                                   : arrow::float64();
 }
 
 // Without an error, Arrow's cast rounds to single precision, and lets a decimal wrap as its scale grows.
@@ -195,11 +194,19 @@ bool HasNullFixedList(const arrow::ArrayData& column, bool in_null = false) {
   });
 }
 
-// The same Parquet columns, which Arrow reads even with nulls.
+bool HasFixedList(const std::shared_ptr<arrow::Field>& field) {
+  return field->type()->id() == arrow::Type::FIXED_SIZE_LIST ||
+         std::ranges::any_of(field->type()->fields(), HasFixedList);
+}
+
+// The same Parquet columns, which Arrow reads even with nulls. Only a plain type has a fixed-size list, so
+// none loses its fields' ids.
 std::shared_ptr<arrow::Schema> WithoutFixedLists(const arrow::Schema& schema) {
   arrow::FieldVector fields = schema.fields();
-  for (auto& field : fields) field = field->WithType(table::WithoutFixedLists(field->type()));
-  return arrow::schema(std::move(fields));
+  for (auto& field : fields) {
+    if (HasFixedList(field)) field = field->WithType(table::WithoutFixedLists(field->type()));
+  }
+  return arrow::schema(std::move(fields), schema.metadata());
 }
 
 std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Schema& schema,
