@@ -162,6 +162,19 @@ class Parts(Output):
         return rows, self._notes
 
 
+class Expired(Output):
+    """A job whose snapshot of an Iceberg table is gone."""
+
+    def __init__(self, report: Report) -> None:
+        self._report = report
+
+    def read(self) -> tuple[pa.Table, Notes]:
+        job_id = self._report["job_id"]
+        raise InputError(
+            f"job {job_id} was committed, but its snapshot has expired", "scan the table", job_id
+        )
+
+
 def _read_parts(
     filesystem: fs.FileSystem,
     paths: list[str],

@@ -414,11 +414,15 @@ def test_turns_and_files_outlast_their_snapshots(cluster):
     expired = nearjoin.wait(late, cluster, out=table).version
     kept = join(table, partition={"day": 2}).version
     table.maintenance.expire_snapshots().by_id(expired).commit()
-    with pytest.raises(nearjoin.CancelledError):
-        nearjoin.wait(early, cluster, out=table)
-    with pytest.raises(nearjoin.InputError, match=r"was committed .* has expired"):
-        nearjoin.wait(late, cluster, out=table)
-    join(table, 4, partition={"day": 1})
+    for is_replaced in False, True:
+        if is_replaced:
+            join(table, 4, partition={"day": 1})
+        with pytest.raises(nearjoin.CancelledError):
+            nearjoin.wait(early, cluster, out=table)
+        result = nearjoin.wait(late, cluster, out=table)
+        assert (result.report["state"], result.version) == ("committed", None)
+        with pytest.raises(nearjoin.InputError, match=r"was committed.* has expired"):
+            result.to_arrow()
     assert_nearest(table.scan("day = 1", snapshot_id=kept), k=2)
     assert len(table.snapshots()) == 2
 

@@ -119,6 +119,16 @@ class Offers:
         missing = (part["path"] for part in offer.parts if sizes.get(part["path"]) != part["size"])
         return next((f"{self.folder}/{path}" for path in missing), None)
 
+    def remember(self, last: Turn) -> None:
+        """Before another job takes its place in the property, after which only its snapshot would tell."""
+        self._touch(self._memory_of(last.run))
+
+    def remembers(self, run: str) -> bool:
+        return bool(self.files.get_file_info(f"{self._root}/{self._memory_of(run)}").is_file)
+
+    def _memory_of(self, run: str) -> str:
+        return f"_commits/{run}.{_registration(self._table)}"
+
     def sweep(self) -> None:
         """Of jobs that can no longer commit, deletes the files that no snapshot has, and the old offers."""
         if lacks_snapshots(self._table.metadata):
@@ -144,10 +154,13 @@ class Offers:
     def _mark(self, offer: Offer, name: str) -> set[str]:
         """Gives all the marks that it has afterwards."""
         if name not in self._marks(offer):
-            location = f"{self.folder}/_marks/{offer.turn.run}/{name}"
-            self._table.io.new_output(location).create(overwrite=True).close()
-            sync([location])
+            self._touch(f"_marks/{offer.turn.run}/{name}")
         return self._marks(offer)
+
+    def _touch(self, path: str) -> None:
+        location = f"{self.folder}/{path}"
+        self._table.io.new_output(location).create(overwrite=True).close()
+        sync([location])
 
     def _drop(self, offer: Offer) -> bool:
         """Keeps all registrations from committing it. False if one may already have."""

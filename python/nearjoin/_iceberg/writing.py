@@ -24,7 +24,7 @@ from nearjoin._iceberg.settings import encryption_of
 from nearjoin._iceberg.syncing import sync
 from nearjoin._iceberg.units import columns_with_units
 from nearjoin._options import as_arguments
-from nearjoin._output import NOTES, Parts
+from nearjoin._output import NOTES, Expired, Output, Parts
 from nearjoin._process import LOGGER, Report, if_interrupted
 from nearjoin._storage import S3_SCHEME
 
@@ -84,7 +84,7 @@ class IcebergOutput:
     @if_interrupted(
         "the job may have committed; to settle that, wait for it, or repeat the call with its job_id"
     )
-    def commit(self, report: Report) -> tuple[Report, Parts]:
+    def commit(self, report: Report) -> tuple[Report, Output]:
         """Safe to repeat and to race. The report becomes `committed`, with its snapshot as its `version`."""
         patience = self._options.get("patience")
         deadline = time.monotonic() + (PATIENCE_SECONDS if patience is None else patience)
@@ -101,7 +101,7 @@ class IcebergOutput:
                 time.sleep(random.uniform(0, pause))
                 pause = min(2 * pause, 5)
 
-    def _step(self, report: Report, tries: list[Replacement]) -> tuple[Report, Parts] | None:
+    def _step(self, report: Report, tries: list[Replacement]) -> tuple[Report, Output] | None:
         """Finds the job in the table, or tries once to put it there. No reply of the catalog is trusted."""
         table = self._load()
         if current_folder(table).rpartition("/")[2] != report["out"].rpartition("/")[2]:
@@ -118,10 +118,9 @@ class IcebergOutput:
             report = report | {"state": "committed", "version": snapshot.snapshot_id}
             return report, _parts_of(table, snapshot, offers, report)
         turn, last = Turn(report["submitted_us"], report["run_id"]), last_turn(table, label)
-        if last and last.run == turn.run:
-            raise InputError(
-                f"job {report['job_id']} was committed to {name_of(table)}, but its snapshot has expired"
-            )
+        if last and (last.run == turn.run or (turn < last and offers.remembers(turn.run))):
+            report = report | {"state": "committed", "version": None}
+            return report, Expired(report)
         if last and turn < last:
             _tidy(offers)
             raise CancelledError(
@@ -130,6 +129,8 @@ class IcebergOutput:
         offer = offers.read(turn.run)
         missing = offers.claim(offer) if offer else offers.location(turn.run)
         if offer and not missing:
+            if last:
+                offers.remember(last)
             tries.append(Replacement(table, offer, offers.folder, label))
             tries[-1].commit()
         # Otherwise a later job may just have committed, and deleted them.

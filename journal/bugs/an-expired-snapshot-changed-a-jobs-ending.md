@@ -1,0 +1,15 @@
+# After its snapshot had expired, a committed job heard other endings
+
+**Found by** an independent test of the clients under faults.
+
+**How it showed.** Iceberg's maintenance expired a job's snapshot. A retry or a `wait` then raised `InputError`, and once a
+later job had replaced the rows, `CancelledError`, which says that the job never committed.
+
+**Cause.** A commit was known only by its snapshot, or by the table's property with the last turn.
+
+**Fix.** Whoever is about to replace that turn first leaves an empty file that names its job. The property is the proof, so
+the earlier job's client need not have lived to see its commit. Such a job is `committed`, and only reading its rows fails.
+
+**Test.** `test_turns_and_files_outlast_their_snapshots` in `tests/python/test_iceberg_output.py`.
+
+**Cost.** One more write for each commit, and one empty file that stays. Jobs that 0.4.0 replaced have none.
