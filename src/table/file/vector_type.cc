@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "table/file/file_errors.h"
+#include "table/file/pickles.h"
 #include "table/file/types.h"
 
 namespace nearjoin::table {
@@ -77,19 +78,25 @@ void RequireBareValues(std::string_view cell) {
     std::string_view word;
     const char* name;
   };
+  // The pickles of joblib and of PyTorch's old format have raw values in or after them.
   static constexpr Wrapping kWrappings[] = {{"\x93NUMPY", "descr", "a .npy file"},
                                             {"\x80", "numpy.", "a pickled NumPy array"},
-                                            {"cnumpy", "multiarray", "a pickled NumPy array"},
-                                            {"\x80\4\x95", "]\x94(", "a pickled list"},
-                                            {"\x80\5\x95", "]\x94(", "a pickled list"},
+                                            {"\x80",
+                                             "\x8a\nl\xfc\x9c"
+                                             "F\xf9 j\xa8P\x19",
+                                             "a PyTorch file"},
                                             {"PK\3\4", ".npy", "a .npz file"},
                                             {"PK\3\4", "data.pkl", "a PyTorch file"}};
+  const auto refuse = [](const char* name) {
+    return Unusable(std::format("a vector is stored as {}, whose header is no part of it", name),
+                    "store each vector as a list, or as the bare values that NumPy's tobytes() gives");
+  };
   constexpr size_t kHeadBytes = 64;
   for (const auto& [start, word, name] : kWrappings) {
-    if (!cell.starts_with(start) || cell.substr(0, kHeadBytes).find(word) == std::string_view::npos) continue;
-    throw Unusable(std::format("a vector is stored as {}, whose header is no part of it", name),
-                   "store each vector as a list, or as the bare values that NumPy's tobytes() gives");
+    if (cell.starts_with(start) && cell.substr(0, kHeadBytes).find(word) != std::string_view::npos)
+      throw refuse(name);
   }
+  if (IsPickle(cell)) throw refuse("a pickled list, a pickled NumPy array or another pickle");
 }
 
 uint64_t DimsOf(uint64_t length, const arrow::Field& column, TableSpec::VectorType type) {

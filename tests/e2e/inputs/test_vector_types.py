@@ -4,6 +4,7 @@ import io
 import json
 import pickle
 import shlex
+from array import array
 
 import numpy as np
 import pyarrow as pa
@@ -482,3 +483,14 @@ def test_a_header_in_a_binary_vector_is_not_scored(nearjoin, tmp_path, pack, nam
     table = pa.table({"id": range(5), "vector": [pack(row) for row in np.eye(5, 8, dtype="i1")]})
     join = write_inputs(tmp_path, table, table)
     assert name in nearjoin.run(*join, *reading("int8"), *options, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
+def test_no_pickle_is_scored(nearjoin, tmp_path, protocol):
+    values = [0.25, -3.0, 1e9, 7.5]
+    long = np.arange(8192.0).tolist()  # It takes several frames.
+    arrays = [array("f", values), np.array(values), bytes(16)]
+    for held in values, long, tuple(values), [1, 300, -5, 2**40], *arrays:
+        table = pa.table({"id": [0], "vector": [pickle.dumps(held, protocol)]})
+        join = [*write_inputs(tmp_path, table, table), *reading("int8"), "--use-dims", 4]
+        assert "pickled" in nearjoin.run(*join, code=INPUT).stderr

@@ -1,0 +1,14 @@
+# Pickles of other protocols were scored
+
+**Found by** an independent test of connectors.
+
+**How it showed.** Under `--vector-type`, cells with a list of pickle's protocol 2 or 3, a tuple or an `array.array` had their opcodes scored as dims.
+
+**Cause.** The guard knew the first bytes of four pickles.
+
+**Fix.** `table::IsPickle` walks the opcodes of any protocol, and demands that they end with the cell and remember an object. The first two bytes and the
+last would not do: one random vector in four million has them, and a job has billions.
+
+**Test.** `test_no_pickle_is_scored` in `tests/e2e/inputs/test_vector_types.py`, and `tests/table/pickles_test.cc`.
+
+**Cost.** None that shows: 4M packed vectors of 16 bytes took 0.36, 0.31 and 0.39 s, against 0.35, 0.39 and 0.36 s before.
