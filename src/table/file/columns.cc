@@ -120,6 +120,13 @@ bool HoldsMatrices(const arrow::Field& column) {
   return arrow::is_list(column.type()->id()) && HoldsMatrices(*column.type()->field(0));
 }
 
+// Whether they are one column or field in all, at any depth.
+bool HasOneLeaf(const arrow::FieldVector& fields) {
+  if (fields.size() != 1) return false;
+  const TypePtr type = PlainType(fields[0]->type());
+  return type->id() != Type::STRUCT || IsSparkVector(*type) || HasOneLeaf(type->fields());
+}
+
 Error NoColumn(const std::string& name, const std::string& url, const std::string& hint) {
   return {ErrorKind::kInput, std::format("{} has no column {}", url, Quote(name)), hint};
 }
@@ -248,7 +255,7 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
   const std::string name = named ? spec.id_column() : "id";
   if (const FieldPtr column = FindFlat(schema, name, url)) return column->name();
   RefuseMissingField(schema, name, url);
-  if (schema.num_fields() == 1 && !named) {
+  if (!named && HasOneLeaf(schema.fields())) {
     const std::optional<RangeIndex> lost = NamedRangeIndex(schema);
     if (!lost || lost->name == schema.field(0)->name()) return std::nullopt;
     throw Error(ErrorKind::kInput,

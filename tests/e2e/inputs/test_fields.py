@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from harness import INPUT, USAGE
-from oracle import brute_force, make_table, read_rows, read_table, write_arrow
+from oracle import brute_force, make_table, read_rows, read_table, write_arrow, write_inputs
 
 IN_STRUCTS = ["--id-column", "item.key", "--vector-column", "item.model.embedding"]
 CARRIED = ["shop.mcc", "shop.place.town", "shop.place", "shop.tags"]
@@ -320,3 +320,17 @@ def test_fields_lie_beside_a_pandas_index(nearjoin, join, tmp_path):
         *join, *IN_STRUCTS[2:], "--base-columns", "item.key", "--base-where", "item.key < 9 AND id > 2"
     )
     assert read_rows(tmp_path / "out") == brute_force(flat, flat.slice(3, 6), 20, base_columns=["id"])
+
+
+def test_ids_are_positions_only_if_the_vectors_are_the_only_field(nearjoin, tmp_path):
+    rows = make_table([(1.0, 0.0), (0.0, 1.0)], [7, 5])
+
+    def join(fields, *options, **how):
+        base = pa.table({"a": pa.table({"b": rows.select(fields).to_struct_array()}).to_struct_array()})
+        command = write_inputs(tmp_path, rows, base)
+        return nearjoin.run(*command, "-k", 1, "--base-vector-column", "a.b.vector", *options, **how)
+
+    assert "a.b.id" in join(["id", "vector"], code=INPUT).stderr
+    for arguments in [["vector"]], [["id", "vector"], "--base-row-ids"]:
+        join(*arguments)
+        assert [row[2] for row in read_rows(tmp_path / "out")] == [1, 0]
