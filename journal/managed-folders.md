@@ -1,4 +1,4 @@
-# One table of marks for managed folders
+# One table of marks for managed folders (overruled in part by [what files alone can tell](what-files-alone-can-tell.md))
 
 **Problem.** Four table formats had a guard that looked above a path, and Spark's streams had another that looked only inside it. So a partition of a stream gave
 uncommitted rows, and the stream's own refusal advised a glob that did too. Databricks' commit marks, DuckLake and Paimon had no guard. Each new format was a new special case.

@@ -64,11 +64,8 @@ void RequireOutsideInputs(Store& store, const Plan& plan, const Inputs& inputs, 
   for (const std::string& way : ways) spellings.insert(SpellThrough(way, spec.out()).value_or(spec.out()));
   // A glob may match a table's files, though not its folder.
   if (!spec.single_file()) {
-    const std::string zeros(16, '0');  // In place of the random digits, so that a retry gets the same answer.
-    Plan sample = plan;
-    sample.mutable_run_id()->replace(plan.run_id().size() - zeros.size(), zeros.size(), zeros);
     for (const std::string& table : std::vector(spellings.begin(), spellings.end()))
-      spellings.insert(std::format("{}/{}/0000000-{}.pq", table, PartFolder(sample), zeros));
+      spellings.insert(table::AnyPartOf(table, PartFolder(plan)));
   }
   for (const std::string& path : paths) {
     if (std::ranges::any_of(spellings, std::bind_front(table::WouldTakeIn, path))) Refuse(spec, path);

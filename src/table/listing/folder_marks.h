@@ -46,7 +46,6 @@ struct Mark {
   enum Place {
     kAbove,              // The file's own, or any above it.
     kThroughPartitions,  // Those up to the first that is not named KEY=VALUE.
-    kAboveAPartition,    // Just that one, unless it is the file's own, which may be long to list.
     kBeside,             // The file's own.
     kOwnName,            // The mark is the data file's name.
     kFooterKey,          // It is a key in its Parquet footer.
@@ -57,12 +56,11 @@ struct Mark {
   std::string_view folder;  // In the managed one, if the mark does not lie right there.
   std::string_view name;    // A pattern.
   // Patterns for the names of the format's data files, and of their folders. Only for those is a mark worth
-  // a request.
+  // a request. A log speaks of those, and of all others only where a path takes in its whole folder.
   std::string_view files = "*";
   std::string_view files_in = "*";
 };
 
-inline constexpr const char* kDatabricksFiles = "part-*-tid-*";
 inline constexpr Mark kMarks[] = {
     {&kDelta, Mark::kAbove, delta::kLogFolder, "*000*"},
     {&kIceberg, Mark::kAbove, "metadata", "*.metadata.json*"},
@@ -73,10 +71,26 @@ inline constexpr Mark kMarks[] = {
     {&kPaimon, Mark::kAbove, "schema", "schema-0", "*", "bucket-*"},
     {&kDuckLake, Mark::kOwnName, "", R"(ducklake-????????-????-????-????-????????????*)"},
     {&kSparkStream, Mark::kThroughPartitions, kStreamLog, "*", kSparkFiles},
-    {&kSparkStream, Mark::kAboveAPartition, "", kStreamLog, kSparkFiles},
-    {&kDatabricks, Mark::kBeside, "", "_started_[0-9]*", kDatabricksFiles},
-    {&kDatabricks, Mark::kBeside, "", "_committed_[0-9]*", kDatabricksFiles},
-    {&kDatabricks, Mark::kBeside, "", "_committed_vacuum*", kDatabricksFiles},
+    {&kSparkStream, Mark::kThroughPartitions, "", kStreamLog, kSparkFiles},
+    {&kDatabricks, Mark::kBeside, "", "_started_[0-9]*"},
+    {&kDatabricks, Mark::kBeside, "", "_committed_[0-9]*"},
+    {&kDatabricks, Mark::kBeside, "", "_committed_vacuum*"},
+};
+
+// Where the keys may not list a table's metadata, only its data files can tell it from a plain folder.
+struct Telltale {
+  const ManagedFormat* format;
+  std::string_view folder;  // Of the metadata.
+  std::string_view files;   // A regular expression for their names.
+  std::string_view below;   // A pattern for their folder in the table's, if they have one besides partitions.
+};
+
+inline constexpr Telltale kTelltales[] = {
+    // Spark gives plain files such names too. See ManagedFolders::RequireNoDeniedMetadata.
+    {&kDelta, delta::kLogFolder, R"(part-\d{5,}-([-0-9a-f]{36})[-.]c\d{3}(\.\w{1,8})?\.parquet)", ""},
+    {&kIceberg, "metadata", R"(\d{5,}-\d+-[-0-9a-f]{36}[-0-9]*\.parquet)", "data"},
+    {&kHudi, ".hoodie", R"([-0-9a-f]{36}-\d+_\d+-\d+-\d+_\d{14,}\.parquet)", ""},
+    {&kPaimon, "schema", R"(data-[-0-9a-f]{36}-\d+\.parquet)", "bucket-*"},
 };
 
 }  // namespace nearjoin::table

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <regex>
 #include <set>
 #include <span>
 
@@ -98,9 +99,36 @@ std::optional<ObjectInfo> FileAt(Store& store, const std::string& url) {
 
 // What one path of a table names.
 struct Found : Intake {
-  std::optional<delta::Table> delta_table;
+  bool TakesIn(const std::string& url) const {
+    if (url == root || !IsWithin(url, root)) return false;
+    const Segments path = SegmentsBelow(root, url);
+    return std::ranges::none_of(path, IsHiddenFolder) && !IsHidden(NameOf(url)) &&
+           (kind == kFolder || Matches(SegmentsBelow(root, glob), path));
+  }
+
+  std::string glob = {};
+  std::optional<delta::Table> delta_table = {};
   bool has_stream = false;
 };
+
+// A glob takes in all parts that a job writes to an output below its root, or none. Their log may be yet to
+// come.
+void JudgeOutputs(Found& found, const std::vector<ObjectInfo>& objects) {
+  std::set<std::string, std::less<>> outputs;
+  for (const ObjectInfo& object : objects) {
+    if (NameOf(object.url) == delta::kNoticeName) outputs.insert(FolderOf(object.url));
+  }
+  if (outputs.empty()) return;
+  for (const std::string& output : outputs) found.marks.insert(delta::LogFileUrl(output, 0));
+  const std::string data = std::format("/{}/", delta::kDataRoot);
+  std::erase_if(found.files, [&](const ObjectInfo& file) {
+    if (NameOf(file.url) == delta::kNoticeName)
+      return !found.TakesIn(AnyPartOf(FolderOf(file.url), delta::DataFolder("\1")));
+    const size_t end = file.url.rfind(data);
+    return file.url.ends_with(".pq") && outputs.contains(file.url.substr(0, end)) &&
+           !found.TakesIn(AnyPartOf(file.url.substr(0, end), FolderOf(file.url).substr(end + 1)));
+  });
+}
 
 void DropLaterLinks(Found& found, const std::set<std::string>& earlier) {
   const std::string real_root = FollowLinks(found.root);
@@ -117,7 +145,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
   const std::string url = WithoutStreamLog(named);
   Found found{{.kind = Intake::kFolder, .root = url, .follows_stream_logs = url != named}};
   Segments pattern;
-  std::vector<std::string> names_in_root;
+  std::vector<std::string>& names_in_root = found.names_in_root;
   const auto list_glob = [&] {
     names_in_root = store.ListNames(found.root);
     return ListGlob(store, found.root, names_in_root, pattern, pool);
@@ -128,6 +156,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
   if (glob_root && objects.empty()) {
     found.root = *glob_root;
     found.kind = Intake::kGlob;
+    found.glob = url;
     pattern = SegmentsBelow(found.root, url);
     objects = list_glob();
   }
@@ -146,6 +175,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
       found.files.push_back(object);
     }
   }
+  if (!pattern.empty()) JudgeOutputs(found, objects);
   RequireOneMeaning(url, found.files);
   DropFilesBesideSavedDatasets(store, found.files, pool);
   // No listing of objects shows a stream's log while that is empty.
@@ -170,7 +200,8 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
            const std::set<std::string>& earlier, Pool& pool, ListingRoom& room) {
   const auto file = FileAt(store, url);
   if (!file) {
-    if (auto table = delta::ReadTable(store, url, version, &room)) return {{}, std::move(table)};
+    if (auto table = delta::ReadTable(store, url, version, &room))
+      return {{.root = url}, {}, std::move(table)};
   }
   return file ? Found{{.kind = Intake::kFile, .root = FolderOf(url), .files = {*file}}}
               : FindInFolderOrGlob(store, url, earlier, pool, room);
@@ -184,7 +215,8 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
 }
 
 Listing ListPlainFiles(const std::vector<std::string>& urls, const std::vector<Found>& found,
-                       ManagedFolders& managed, Pool& pool, ListingRoom& room) {
+                       const std::set<std::string>& earlier, ManagedFolders& managed, Pool& pool,
+                       ListingRoom& room) {
   Listing listing;
   std::string common_root = found[0].root;
   std::map<std::string, std::string_view> taken;  // The name under which each real file came.
@@ -219,7 +251,11 @@ Listing ListPlainFiles(const std::vector<std::string>& urls, const std::vector<F
         for (const std::string& folder : PathsAlongLinks(found[i].root)) aliases.push_back(folder + "/");
       }
     }
-    managed.RequirePlain(urls[i], found[i], aliases);
+    std::optional<Intake> pinned;
+    if (!earlier.empty())
+      std::erase_if(pinned.emplace(found[i]).files,
+                    [&](const auto& file) { return !earlier.contains(file.url); });
+    managed.RequirePlain(urls[i], pinned ? *pinned : static_cast<const Intake&>(found[i]), aliases);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }
@@ -236,33 +272,144 @@ Listing ListPlainFiles(const std::vector<std::string>& urls, const std::vector<F
   return listing;
 }
 
-Listing ListPaths(Store& store, const TableSpec& spec, const std::set<std::string>& earlier,
-                  ManagedFolders& managed, Pool& pool) {
-  const std::vector<std::string> urls = UrlsOf(spec);
-  const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
-  std::vector<Found> found(urls.size());
-  ListingRoom room;
-  pool.ParallelFor(urls.size(),
-                   [&](size_t i) { found[i] = Find(store, urls[i], version, earlier, pool, room); });
-  if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
-  Listing listing = ListPlainFiles(urls, found, managed, pool, room);
-  listing.has_stream = std::ranges::any_of(found, &Found::has_stream);
-  if (version) {
-    throw Error(ErrorKind::kUsage,
-                std::format("{} is not a Delta table, so it has no version {}", spec.url(), *version),
-                "leave the version out");
-  }
-  return listing;
+std::optional<int64_t> VersionOf(const TableSpec& spec) {
+  return spec.has_version() ? std::optional(spec.version()) : std::nullopt;
 }
+
+// One root lies in the other, and these are two paths of it: by way of the first's root, and of the second's.
+void TakeCommonFiles(const Found& first, const std::string& by_first, Found& second,
+                     const std::string& by_second) {
+  std::erase_if(second.files, [&](const ObjectInfo& file) {
+    return IsWithin(file.url, by_second) && first.TakesIn(by_first + file.url.substr(by_second.size()));
+  });
+  for (ObjectInfo file : first.files) {
+    if (!IsWithin(file.url, by_first)) continue;
+    file.url.replace(0, by_first.size(), by_second);
+    if (second.TakesIn(file.url)) second.files.push_back(std::move(file));
+  }
+  std::ranges::sort(second.files, {}, &ObjectInfo::url);
+}
+
+// Lists the tables of one job. Each path is listed once. Where those of two tables overlap, as a folder does
+// with a link to it or a glob in it, the earlier table's listing counts.
+class Lister {
+ public:
+  Lister(Store& store, std::span<const TableSpec> specs, const std::set<std::string>& earlier, Pool& pool)
+      : store_(store), specs_(specs), earlier_(earlier), pool_(pool), managed_(store, pool) {}
+
+  std::vector<Listing> List() {
+    if (std::vector<Listing> listings = ListOnce(); !managed_.has_found_log_late()) return listings;
+    return ListOnce();
+  }
+
+ private:
+  struct Path {
+    std::string url;
+    std::optional<int64_t> version;
+    size_t table;  // The first that names it.
+    int uses = 0;
+    Found found = {};
+    std::string real_root = {};
+  };
+
+  std::vector<Listing> ListOnce() {
+    std::vector<Path> paths;
+    std::vector<std::vector<size_t>> paths_of(specs_.size());
+    std::map<std::pair<std::string, std::optional<int64_t>>, size_t> numbers;
+    for (size_t table = 0; table < specs_.size(); ++table) {
+      if (specs_[table].has_scan()) continue;
+      for (const std::string& url : UrlsOf(specs_[table])) {
+        const auto [known, is_new] = numbers.try_emplace({url, VersionOf(specs_[table])}, paths.size());
+        if (is_new) paths.push_back({url, VersionOf(specs_[table]), table});
+        paths_of[table].push_back(known->second);
+        ++paths[known->second].uses;
+      }
+    }
+    ListingRoom room;
+    pool_.ParallelFor(paths.size(), [&](size_t i) {
+      paths[i].found = Find(store_, paths[i].url, paths[i].version, earlier_, pool_, room);
+      if (specs_.size() > 1) paths[i].real_root = FollowLinks(paths[i].found.root);
+    });
+    std::vector<Path*> open;  // A version or a file is the same at any time.
+    for (Path& path : paths) {
+      if (path.version || path.found.kind == Intake::kFile) continue;
+      for (const Path* first : open) {
+        if (first->table < path.table) Agree(*first, path, room);
+      }
+      open.push_back(&path);
+    }
+
+    std::vector<Listing> listings;
+    for (size_t table = 0; table < specs_.size(); ++table) {
+      std::vector<Found> found;
+      for (const size_t number : paths_of[table]) {
+        Path& path = paths[number];
+        found.push_back(--path.uses == 0 ? std::move(path.found) : CopyOf(path.found, room));
+      }
+      listings.push_back(ListingOf(specs_[table], std::move(found), room));
+    }
+    return listings;
+  }
+
+  static Found CopyOf(const Found& found, ListingRoom& room) {
+    for (const ObjectInfo& file : found.files) room.Add(file.url);
+    if (found.delta_table) {
+      for (const delta::File& file : found.delta_table->files) room.Add(file.url);
+    }
+    return found;
+  }
+
+  void Agree(const Path& first, Path& second, ListingRoom& room) {
+    const Found& one = first.found;
+    Found& other = second.found;
+    if (one.delta_table || other.delta_table) {
+      if (one.delta_table && other.delta_table && one.delta_table->version != other.delta_table->version &&
+          SpellThrough(one.root, other.root) == one.root)
+        other = Find(store_, second.url, one.delta_table->version, earlier_, pool_, room);
+      return;
+    }
+    if (one.follows_stream_logs != other.follows_stream_logs) return;
+    // Two mounts of one folder share no path. That takes the file system to tell, so only lone paths are
+    // tried.
+    const bool may_overlap =
+        IsWithin(first.real_root, second.real_root) || IsWithin(second.real_root, first.real_root) ||
+        (specs_[first.table].more_urls().empty() && specs_[second.table].more_urls().empty());
+    if (!may_overlap) return;
+    if (const auto inner = SpellThrough(one.root, other.root)) {
+      TakeCommonFiles(one, *inner, other, other.root);
+    } else if (const auto outer = SpellThrough(other.root, one.root)) {
+      TakeCommonFiles(one, one.root, other, *outer);
+    }
+  }
+
+  Listing ListingOf(const TableSpec& spec, std::vector<Found> found, ListingRoom& room) {
+    if (spec.has_scan()) return ListScan(store_, spec, pool_);
+    if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
+    Listing listing = ListPlainFiles(UrlsOf(spec), found, earlier_, managed_, pool_, room);
+    listing.has_stream = std::ranges::any_of(found, &Found::has_stream);
+    if (spec.has_version()) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("{} is not a Delta table, so it has no version {}", spec.url(), spec.version()),
+                  "leave the version out");
+    }
+    return listing;
+  }
+
+  Store& store_;
+  std::span<const TableSpec> specs_;
+  const std::set<std::string>& earlier_;
+  Pool& pool_;
+  ManagedFolders managed_;
+};
 
 }  // namespace
 
+std::vector<Listing> ListTables(Store& store, std::span<const TableSpec> specs, Pool& pool) {
+  return Lister(store, specs, {}, pool).List();
+}
+
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier) {
-  if (spec.has_scan()) return ListScan(store, spec, pool);
-  ManagedFolders managed(store, pool);
-  if (Listing listing = ListPaths(store, spec, earlier, managed, pool); !managed.has_found_log_late())
-    return listing;
-  return ListPaths(store, spec, earlier, managed, pool);
+  return std::move(Lister(store, {&spec, 1}, earlier, pool).List().front());
 }
 
 std::vector<std::string> TwinColumns(const arrow::Schema& schema) {
@@ -325,6 +472,11 @@ std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& ta
     }
   }
   return found;
+}
+
+std::string AnyPartOf(std::string_view output, const std::string& folder) {
+  static const std::regex kNonce("^([^/]*/[^/]*)[0-9a-f]{16}");
+  return std::format("{}/{}/\1.pq", output, std::regex_replace(folder, kNonce, "$1\1"));
 }
 
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {

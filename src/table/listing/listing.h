@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -60,7 +61,11 @@ struct Listing {
   bool has_stream = false;  // It takes in a Spark stream's folder. A stored listing does not keep this.
 };
 
-// Given the files that an `earlier` listing found, it leaves out the links and a stream's batches since then.
+// For the tables of one job. Those that name the same files, by whatever paths, get them as of one moment,
+// unless they ask for versions.
+std::vector<Listing> ListTables(Store& store, std::span<const TableSpec> specs, Pool& pool);
+// Given the files that an `earlier` listing found, it leaves out the links and a stream's batches since then,
+// and asks of no other file whether it is committed.
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool, const std::set<std::string>& earlier = {});
 
 // Those whose names differ only in letter case. deltalake adds one when an append spells a name in another.
@@ -79,6 +84,10 @@ bool FindsAnythingAt(Store& store, const std::string& url);
 // The folders of a table on a file system that are not among the `known` ones, which lead to its files.
 std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& table_url,
                                              const std::set<std::string>& known);
+
+// What a glob is held against in place of the parts in `folder` of an output, which is data/RUN[/KEY=VALUE].
+// Their numbers and random digits are a matter of chance, and so match only wildcards.
+std::string AnyPartOf(std::string_view output, const std::string& folder);
 
 // Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
 bool WouldTakeIn(const std::string& table_url, const std::string& url);

@@ -57,10 +57,6 @@ std::set<std::string_view> FoldersToSuspect(const Mark& mark, std::span<const st
   for (const std::string_view path : paths) {
     std::string_view folder = Above(path);
     if (!Fits(mark.files, NameOf(path)) || !Fits(mark.files_in, NameOf(folder))) continue;
-    if (mark.place == Mark::kAboveAPartition) {
-      if (!IsPartition(folder)) continue;
-      folder = AbovePartitions(folder);
-    }
     const auto leads_up = [&] {
       return mark.place == Mark::kAbove ? MayHoldTableData(NameOf(folder))
                                         : mark.place == Mark::kThroughPartitions && IsPartition(folder);
@@ -165,6 +161,7 @@ void RequireCommitted(const std::string& input, const Intake& intake, const Mana
   for (auto path = std::ranges::lower_bound(paths, prefix); path != paths.end() && path->starts_with(prefix);
        ++path) {
     if (format.read_log == nullptr) Refuse(input, format, managed.folder);
+    if (managed.mark->place == Mark::kBeside && Above(*path) != managed.folder) continue;
     // A file of another writer is in doubt only if nobody has picked it out.
     const std::string_view name = NameOf(*path);
     if (name.empty() || !(TakesAllOf(intake, managed.folder) || Fits(managed.mark->files, name))) continue;
@@ -178,12 +175,16 @@ void RequireCommitted(const std::string& input, const Intake& intake, const Mana
   }
 }
 
-bool IsNamedAsByDeltalake(const ObjectInfo& file) {
-  static const std::regex kName(R"(part-\d{5}-[-0-9a-f]{36}-c000(\.\w{1,8})?\.parquet)");
-  return std::regex_match(std::string(NameOf(file.url)), kName);
+// The table in which such a file would lie. Empty if its folders do not fit.
+std::string_view TableAbove(const Telltale& telltale, std::string_view url) {
+  std::string_view folder = Above(url);
+  if (telltale.below.empty()) return AbovePartitions(folder);
+  for (; folder.find('/') != std::string_view::npos; folder = Above(folder)) {
+    if (Fits(telltale.below, NameOf(folder))) return AbovePartitions(Above(folder));
+  }
+  return {};
 }
 
-// Spark gives plain files such names too, but its writer is not one of Rust's.
 bool HasWriterOfDeltalake(Store& store, const ObjectInfo& file) {
   std::string writer;
   try {
@@ -216,25 +217,31 @@ void ManagedFolders::RequirePlain(const std::string& input, const Intake& intake
     }
   }
   std::set<std::string> marks = intake.marks;
-  AskForMarks(intake, paths, intake.files.empty() ? input : intake.files[0].url, marks);
+  // In this order, since the names in a folder often show that it has no other marks.
+  for (const bool in_own_folders : {false, true})
+    AskForMarks(intake, paths, intake.files.empty() ? input : intake.files[0].url, in_own_folders, marks);
   const std::vector<Managed> folders = ByFolder(marks);
   for (const Managed& managed : folders) logs_.try_emplace(managed.urls);
   pool_.ParallelFor(folders.size(), [&](size_t i) {
     if (folders[i].mark->format != &kSparkStream || !intake.follows_stream_logs)
       RequireCommitted(input, intake, folders[i], paths, logs_.at(folders[i].urls), store_, pool_);
   });
-  RequireNoDeniedLog(input, intake);
+  RequireNoDeniedMetadata(input, intake);
 }
 
 void ManagedFolders::AskForMarks(const Intake& intake, std::span<const std::string_view> paths,
-                                 const std::string& witness, std::set<std::string>& marks) {
+                                 const std::string& witness, bool in_own_folders,
+                                 std::set<std::string>& marks) {
   using Answer = decltype(answers_)::value_type;
   std::vector<const Answer*> needed;
   std::vector<std::pair<Answer*, const Mark*>> open;
   for (const Mark& mark : kMarks) {
-    if (mark.format == &kSparkStream && intake.follows_stream_logs) continue;
+    if (HasOwnFolder(mark) != in_own_folders || (mark.format == &kSparkStream && intake.follows_stream_logs))
+      continue;
     for (const std::string_view folder : FoldersToSuspect(mark, paths)) {
-      if (WouldHaveShown(intake, folder, mark)) continue;
+      if (WouldHaveShown(intake, folder, mark) ||
+          (in_own_folders && Holds(intake, folder, mark.folder) == false))
+        continue;
       const auto [answer, is_new] = answers_.try_emplace(
           HasOwnFolder(mark) ? std::format("{}/{}", folder, mark.folder) : std::string(folder));
       needed.push_back(&*answer);
@@ -247,39 +254,67 @@ void ManagedFolders::AskForMarks(const Intake& intake, std::span<const std::stri
     auto& found = open[i].first->second = NamesAt(store_, place, mark, witness);
     if (found) {
       for (std::string& name : *found) name = std::format("{}/{}", place, name);
-      std::erase_if(*found, std::not_fn(IsMark));
+      std::erase_if(*found, [](const std::string& url) {
+        return !IsMark(url) && std::ranges::count(kMarks, NameOf(url), &Mark::folder) == 0;
+      });
       found->shrink_to_fit();
-    } else if (mark.format == &kDelta && MayReadFromLog(store_, FolderOf(place))) {
+    } else if (mark.format == &kDelta && (Holds(intake, Above(place), mark.folder) == true ||
+                                          MayReadFromLog(store_, FolderOf(place)))) {
       found = std::vector{delta::LogFileUrl(FolderOf(place), 0)};
     }
   });
   for (const auto& [answer, mark] : open)
-    has_found_log_late_ |= mark->format == &kSparkStream && answer->second && !answer->second->empty();
+    has_found_log_late_ |=
+        mark->format == &kSparkStream && in_own_folders && answer->second && !answer->second->empty();
   for (const Answer* answer : needed) {
     if (answer->second) marks.insert(answer->second->begin(), answer->second->end());
   }
 }
 
-// Keys for some files of a Delta table are denied its log, just as keys for plain files are. Only the files'
-// writer then tells the two apart.
-void ManagedFolders::RequireNoDeniedLog(const std::string& input, const Intake& intake) {
-  const std::string_view table = AbovePartitions(intake.root);
-  const std::string log = std::format("{}/{}", table, delta::kLogFolder);
-  const auto answer = answers_.find(log);
-  if (answer == answers_.end() || answer->second || table == input ||
-      roots_without_log_.contains(intake.root))
-    return;
-  const auto file = std::ranges::find_if(intake.files, [&](const ObjectInfo& object) {
-    return IsNamedAsByDeltalake(object) && AbovePartitions(Above(object.url)) == table;
-  });
-  if (file == intake.files.end()) return;
-  roots_without_log_.insert(intake.root);
-  if (!HasWriterOfDeltalake(store_, *file)) return;
-  throw Error(ErrorKind::kInput,
-              std::format("{} seems to take in files of the Delta table {}, which can hold old and deleted "
-                          "rows: deltalake wrote {}, and the keys may not list {}",
-                          input, table, file->url, log),
-              std::format("{}; if it is no such table, let the keys list that folder", kDelta.hint));
+std::optional<bool> ManagedFolders::Holds(const Intake& intake, std::string_view folder,
+                                          std::string_view name) const {
+  if (!IsS3(folder)) return std::nullopt;
+  if (intake.kind == Intake::kGlob && folder == intake.root)
+    return std::ranges::binary_search(intake.names_in_root, name);
+  const auto answer = answers_.find(std::string(folder));
+  if (answer == answers_.end() || !answer->second) return std::nullopt;
+  return std::ranges::count(*answer->second, name, NameOf) > 0;
+}
+
+// Keys for some files of a table are denied its metadata, just as keys for plain files are. Spark names all
+// plain files of one write by one UUID, and each file of a Delta table by its own. So a lone file tells
+// nothing by its name, though it may by its writer.
+void ManagedFolders::RequireNoDeniedMetadata(const std::string& input, const Intake& intake) {
+  if (std::ranges::all_of(answers_, [](const auto& answer) { return answer.second.has_value(); })) return;
+  for (const Telltale& telltale : kTelltales) {
+    const std::regex names(telltale.files.begin(), telltale.files.end());
+    const ObjectInfo* first = nullptr;
+    std::set<std::string> uuids;
+    bool repeats_uuid = false;
+    const auto metadata_of = [&](const ObjectInfo& file) {
+      return std::format("{}/{}", TableAbove(telltale, file.url), telltale.folder);
+    };
+    for (const ObjectInfo& file : intake.files) {
+      const auto answer = answers_.find(metadata_of(file));
+      const std::string name(NameOf(file.url));
+      std::smatch parts;
+      if (answer == answers_.end() || answer->second || !std::regex_match(name, parts, names)) continue;
+      if (first == nullptr) first = &file;
+      repeats_uuid |= !uuids.insert(parts.str(1)).second;
+    }
+    if (first == nullptr) continue;
+    const bool is_told =
+        telltale.format != &kDelta || (uuids.size() > 1 && !repeats_uuid) ||
+        (of_other_writers_.insert(intake.root).second && HasWriterOfDeltalake(store_, *first));
+    if (!is_told) continue;
+    throw Error(
+        ErrorKind::kInput,
+        std::format("{} seems to take in files of the {} table {}, which can hold old and deleted rows: {} "
+                    "looks like one, and the keys may not list {}",
+                    input, telltale.format->name, TableAbove(telltale, first->url), first->url,
+                    metadata_of(*first)),
+        std::format("{}; if it is no such table, let the keys list that folder", telltale.format->hint));
+  }
 }
 
 void RequireUnmarkedFooter(const DataFile& file, const arrow::Schema& schema) {

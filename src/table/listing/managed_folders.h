@@ -30,6 +30,7 @@ struct Intake {
   std::string root = {};  // The folder that holds all its files.
   std::vector<ObjectInfo> files = {};
   std::set<std::string> marks = {};
+  std::vector<std::string> names_in_root = {};  // A glob has them all, sorted.
   bool follows_stream_logs = false;  // Then `files` has only those that a Spark stream has committed.
 };
 
@@ -48,15 +49,17 @@ class ManagedFolders {
 
  private:
   void AskForMarks(const Intake& intake, std::span<const std::string_view> paths, const std::string& witness,
-                   std::set<std::string>& marks);
-  void RequireNoDeniedLog(const std::string& input, const Intake& intake);
+                   bool in_own_folders, std::set<std::string>& marks);
+  // Whether a bucket's folder has that folder for marks, if its names have been listed.
+  std::optional<bool> Holds(const Intake& intake, std::string_view folder, std::string_view name) const;
+  void RequireNoDeniedMetadata(const std::string& input, const Intake& intake);
 
   Store& store_;
   Pool& pool_;
-  // The marks in each folder that it has asked about. Nothing if the keys may not list it.
+  // The marks, and folders for marks, in each that it has asked about. Nothing if the keys may not list it.
   std::map<std::string, std::optional<std::vector<std::string>>> answers_;
   std::map<std::vector<std::string>, IsCommitted> logs_;  // By the URLs of their files.
-  std::set<std::string> roots_without_log_;
+  std::set<std::string> of_other_writers_;                // The roots whose files deltalake did not write.
   bool has_found_log_late_ = false;
 };
 

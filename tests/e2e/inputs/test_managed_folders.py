@@ -125,6 +125,33 @@ def test_a_file_from_databricks_counts_from_its_commit_until_it_is_replaced(lake
     assert write(3, task=1) in lake.join("t/*-tid-3-*", code=INPUT)
 
 
+@pytest.mark.parametrize("old", [part(0), "rows.parquet"])
+def test_databricks_replaces_the_files_of_any_writer(lake, old):
+    lake.put(f"t/day=1/{old}")
+    lake.put(kept := "t/day=1/kept.parquet")
+    lake.put("t/day=1/_committed_2", json.dumps({"added": [], "removed": [old]}).encode())
+    for path in ways_to(f"t/day=1/{old}"):
+        assert "the Databricks " in lake.join(path, code=INPUT)
+    assert lake.join(kept) == {kept}
+
+
+def test_a_commit_of_databricks_speaks_only_of_its_own_folder(lake):
+    lake.put("t/_committed_2", json.dumps({"added": [], "removed": ["_SUCCESS"]}).encode())
+    files = {f"t/day={day}/part-0000{day}-tid-2-{UUID}-3-1.c000.parquet" for day in range(2)}
+    for file in files:
+        folder, _, name = file.rpartition("/")
+        lake.put(file)
+        lake.put(f"{folder}/_committed_2", json.dumps({"added": [name], "removed": []}).encode())
+    assert lake.join("t") == lake.join("t/day=*") == lake.join(*files) == files
+
+
+def test_a_lone_file_of_a_stream_with_an_empty_log_is_refused(nearjoin, tmp_path):
+    lake = Lake(nearjoin, tmp_path, None)
+    lake.put(file := f"t/{part(0)}")
+    Path(lake.root, "t/_spark_metadata").mkdir()
+    assert "the Spark stream " in lake.join(file, code=INPUT)
+
+
 def test_a_note_that_is_named_like_a_commit_marks_nothing(lake):
     lake.put("t/rows.parquet")
     lake.put("t/_committed_by", b"the night shift")

@@ -1,5 +1,7 @@
 """A glob takes in the files that a shell would."""
 
+import shutil
+
 import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE
@@ -118,6 +120,20 @@ def test_those_files_lie_under_the_jobs_id(nearjoin, write, base, code):
     nearjoin.run(
         "join", "--queries", "queries", "--base", base, "--out", "t/out", "--job-id", "night", code=code
     )
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_a_glob_matches_no_file_of_an_output_by_chance(nearjoin, write, join, tmp_path, has_log):
+    """Without its log, it is an output whose first job is yet to commit."""
+    write("t/a-00000")
+    nearjoin.run("join", "--queries", "queries", "--base", "t/**/*-00000*", "--out", "t/out")
+    [part] = (tmp_path / "t/out").glob("data/*/*.pq")
+    if not has_log:
+        shutil.rmtree(tmp_path / "t/out/_delta_log")
+    for name in part.name, part.parent.name, "READ_AS_DELTA_TABLE.txt":
+        write(f"t/{name[-9:]}")
+        assert join(f"t/**/*{name[-9:]}") == {f"t/{name[-9:]}"}
+    assert "Delta table" in join("t/**/*.pq", code=INPUT)
 
 
 @pytest.mark.usefixtures("write")

@@ -1,5 +1,7 @@
 """Keys that are limited to one folder may not list a log above it."""
 
+from uuid import UUID
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -7,7 +9,7 @@ from deltalake import DeltaTable, write_deltalake
 from harness import INPUT
 from limited_keys import ROWS, SPARK_NAME, join_under_keys_for, write_as_spark
 from minio import REGION, Minio
-from oracle import brute_force, read_rows
+from oracle import brute_force, make_table, read_rows
 from pyiceberg.catalog.sql import SqlCatalog
 
 
@@ -81,12 +83,54 @@ def test_any_partition_is_refused_if_its_log_may_be_read(nearjoin, minio, tmp_pa
     assert "Delta table" in run.stderr
 
 
-def test_a_path_means_every_row_of_its_files_if_the_keys_cannot_see_the_log(nearjoin, minio, tmp_path):
+def test_a_lone_file_of_spark_means_its_rows_if_the_keys_cannot_see_the_log(nearjoin, minio, tmp_path):
+    """It has the name and the bytes that it would have in a plain folder."""
     join_under_keys_for(nearjoin, minio, write_as_spark(minio, SPARK_NAME, has_log=True), tmp_path)
     assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 1)
 
 
-def test_so_it_does_if_they_cannot_see_pyicebergs_metadata(nearjoin, minio, tmp_path):
+def test_a_log_counts_if_only_its_name_is_seen(nearjoin, minio, tmp_path):
+    partitions = write_as_spark(minio, SPARK_NAME, has_log=True) + "*"
+    assert "Delta table" in join_under_keys_for(nearjoin, minio, partitions, tmp_path, code=INPUT).stderr
+
+
+def put_files(minio, names):
+    """Returns the URL of their table. Each file has a row of its own."""
+    table = f"{minio.new_bucket().removeprefix('s3://')}/items"
+    for number, name in enumerate(names):
+        pq.write_table(make_table([(1.0,)], [number]), f"{table}/{name}", filesystem=minio.filesystem)
+    return f"s3://{table}"
+
+
+def uuid(number):
+    return UUID(int=number)
+
+
+@pytest.mark.parametrize(
+    ("writer", "folder", "names"),
+    [
+        ("Delta", "shop=1", [f"part-0000{task}-{uuid(task)}.c000.snappy.parquet" for task in range(2)]),
+        ("Iceberg", "data/shop=1", [f"00000-0-{uuid(1)}.parquet"]),
+        ("Hudi", "shop=1", [f"{uuid(1)}-0_0-21-34_20270101120000123.parquet"]),
+        ("Paimon", "shop=1/bucket-0", [f"data-{uuid(1)}-0.parquet"]),
+    ],
+)
+def test_names_tell_a_table_only_if_its_metadata_is_denied(nearjoin, minio, tmp_path, writer, folder, names):
+    table = put_files(minio, [f"{folder}/{name}" for name in names])
+    run = join_under_keys_for(nearjoin, minio, f"{table}/{folder}", tmp_path, code=INPUT)
+    assert f"{writer} table {table}," in run.stderr
+    for url in table, f"{table}/*":
+        join_under_keys_for(nearjoin, minio, url, tmp_path)
+        assert len(read_rows(tmp_path / "out")) == len(names) ** 2
+
+
+def test_sparks_plain_files_share_the_uuid_of_their_write(nearjoin, minio, tmp_path):
+    names = [f"shop=1/part-0000{task}-{uuid(task // 2)}.c000.snappy.parquet" for task in range(3)]
+    join_under_keys_for(nearjoin, minio, f"{put_files(minio, names)}/shop=1", tmp_path)
+    assert len(read_rows(tmp_path / "out")) == 9
+
+
+def test_pyicebergs_files_are_refused_whether_or_not_the_keys_see_its_metadata(nearjoin, minio, tmp_path):
     access = {"s3.endpoint": minio.endpoint, "s3.region": REGION}
     access |= {"s3.access-key-id": minio.access_key, "s3.secret-access-key": minio.secret_key}
     catalog = SqlCatalog("c", uri=f"sqlite:///{tmp_path}/catalog", warehouse=minio.new_bucket(), **access)
@@ -96,8 +140,7 @@ def test_so_it_does_if_they_cannot_see_pyicebergs_metadata(nearjoin, minio, tmp_
     table.append(rows)
     table.delete()
     data = f"{table.location()}/data"
-    join_under_keys_for(nearjoin, minio, data, tmp_path)
-    assert read_rows(tmp_path / "out") == brute_force(rows, rows, 2)
+    assert "Iceberg table" in join_under_keys_for(nearjoin, minio, data, tmp_path, code=INPUT).stderr
     join = ["join", "--queries", data, "--base", data, "--out", tmp_path / "out"]
     assert "Iceberg table" in nearjoin.run(*join, env=minio.env, code=INPUT).stderr
 

@@ -1,0 +1,15 @@
+# Deleted rows were joined if the keys could not see the metadata
+
+**Found by** an audit of the limits that the manual allowed.
+
+**How it showed.** Under keys for `table/data/` alone, a join read every file of a PyIceberg table, deleted ones too. So it did in a Delta partition from
+Spark, even if a glob had shown the name `_delta_log`.
+
+**Cause.** A denial counted as "no mark", except for deltalake's files.
+
+**Fix.** Under a denial, [the files' names decide](../what-files-alone-can-tell.md). That entry has the proof for what stays.
+
+**Test.** `test_names_tell_a_table_only_if_its_metadata_is_denied` and its neighbours in `tests/e2e/s3/test_s3_denied_logs.py`. The test that PyIceberg's
+deleted rows are joined now demands a refusal.
+
+**Cost.** A plain partition with one file from each of several Spark jobs is refused under such keys, until they may list its table's `_delta_log`.

@@ -1,0 +1,15 @@
+# A commit of Databricks was held against the wrong files
+
+**Found by** an independent test of connectors. The marks were written by hand, since Databricks cannot be run here.
+
+**How it showed.** A glob joined a file that a commit had removed, if another writer had named it. A sound partitioned table was refused from its second
+overwrite on, where 0.3.0 read it. A lone file of a Spark stream with an empty log was not checked.
+
+**Cause.** The log was asked only about Databricks' own names, but about those in all folders below it. Each folder has its own commits.
+
+**Fix.** It speaks of every file in its own folder, and of no other. So [a lone file's folder is listed](../what-files-alone-can-tell.md), which also shows an
+empty log of a stream.
+
+**Test.** `test_databricks_replaces_the_files_of_any_writer` and the two after it, in `tests/e2e/inputs/test_managed_folders.py`.
+
+**Cost.** One listing of names for each folder with a named file, and on S3 five listings fewer.
