@@ -10,10 +10,12 @@
 #include <format>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/shell.h"
 #include "index/coverage.h"
 #include "index/narrowing.h"
+#include "plan/build.h"
 #include "table/file/vector_type.h"
 #include "table/listing/listing.h"
 #include "table/listing/stored_listing.h"
@@ -144,8 +146,8 @@ bool ReadsAlike(TableSpec a, TableSpec b) {
 }
 
 // A filter may have left out some of a declared table's files.
-bool ListsSameFiles(Store& store, const Snapshot& indexed, const TableSpec& spec, Pool& pool) {
-  table::Listing listing = table::ListTable(store, spec, pool);
+bool ListsSameFiles(Store& store, const Snapshot& indexed, const TableSpec& spec, table::Listing listing,
+                    Pool& pool) {
   if (listing.declared.has_value() != indexed.has_table_version()) return false;
   if (listing.declared) {
     if (table::HashOfLog(listing) != indexed.delta_log_hash()) return false;
@@ -169,10 +171,29 @@ arrow::FieldVector WantedAttributes(const Plan& plan) {
   return {fields.begin() + (plan.base().has_ids() ? 0 : 1), fields.end() - plan.spec().match_on_size()};
 }
 
+bool HasEarlierRules(const Snapshot& snapshot) { return snapshot.rules() != kBuildGeneration; }
+
+void CheckPackedVectors(Store& store, const Snapshot& snapshot, Pool& pool) {
+  constexpr uint64_t kFirstRows = 16;
+  constexpr uint64_t kMostRows = 1024;
+  if (snapshot.spec().vector_type() == TableSpec::AS_DECLARED) return;
+  std::vector<const DataFile*> files;
+  for (const auto& [key, number] : FilesThatGiveRows(snapshot)) files.push_back(&snapshot.files(number));
+  pool.ParallelFor(files.size(), [&](size_t i) {
+    uint64_t first = files[i]->first_position();
+    const uint64_t end = first + files[i]->rows();
+    // A filter may leave the first ones out.
+    for (uint64_t count = kFirstRows; first < end;
+         first += std::exchange(count, std::min(2 * count, kMostRows))) {
+      if (ReadRows(store, snapshot, RangeOf(first, std::min(count, end - first)), 1).size() > 0) return;
+    }
+  });
+}
+
 std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec,
-                                   Pool& pool) {
+                                   const table::Listing& listing, Pool& pool) {
   const Snapshot& indexed = index.manifest.base();
-  if (HasEarlierFormat(index) || indexed.files().empty() || !ReadsAlike(indexed.spec(), spec))
+  if (HasEarlierRules(indexed) || indexed.files().empty() || !ReadsAlike(indexed.spec(), spec))
     return std::nullopt;
   arrow::FieldVector fields{AttributeSchema(indexed)->field(0)};
   for (const std::string& name : spec.columns()) fields.push_back(Carried(indexed, name));
@@ -183,7 +204,7 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
         return std::ranges::count(indexed.spec().columns(), name) > 0;
       });
   if (!has_each_once || std::ranges::count(fields, nullptr) > 0 ||
-      !ListsSameFiles(store, indexed, spec, pool))
+      !ListsSameFiles(store, indexed, spec, listing, pool))
     return std::nullopt;
 
   Snapshot base = indexed;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "index/index_format.h"
+#include "table/listing/listing.h"
 
 namespace nearjoin {
 
@@ -14,9 +15,15 @@ namespace nearjoin {
 // --distinct-on, --where and --differ-on.
 arrow::FieldVector WantedAttributes(const Plan& plan);
 
-// The base as OpenSnapshot would give it, but from the index's manifest and a listing. Empty unless the index
-// was built from those very files, read in the same way.
-std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec, Pool& pool);
+// Another generation took it, and may have let pass what this one refuses. It is checked again before use.
+bool HasEarlierRules(const Snapshot& snapshot);
+// Throws what reading its packed vectors would, by a few rows of each file. An index has only their values.
+void CheckPackedVectors(Store& store, const Snapshot& snapshot, Pool& pool);
+
+// The base as OpenSnapshot would give it, but from the index's manifest and the listing. Empty unless the
+// index was built from those very files, read in the same way and by the same rules.
+std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec,
+                                   const table::Listing& listing, Pool& pool);
 
 // `index` is what the plan's spec names. Throws kInput unless it is of the plan's base snapshot, metric,
 // filter and columns. The hint is a command that leaves the index fit for the joins that it serves now.

@@ -9,10 +9,10 @@
 
 #include "base/letter_case.h"
 #include "delta/replay.h"
+#include "index/freshness.h"
 #include "job/opening.h"
 #include "plan/build.h"
 #include "planner/old_plans.h"
-#include "table/listing/file_order.h"
 #include "table/reading/open_file.h"
 #include "table/snapshot.h"
 
@@ -21,48 +21,60 @@ namespace {
 
 // What the plan holds of one table.
 struct Pinned {
-  TableSpec spec;
-  std::set<std::string> files;
-  bool ids_are_positions = false;
-  const Snapshot* snapshot = nullptr;  // If the plan itself has one.
+  table::ListedTable table;
+  std::set<std::string> files = {};
+  std::optional<Snapshot> snapshot = {};  // Unless this generation is yet to open the files.
 };
 
-Pinned PinnedBy(const Snapshot& snapshot) {
-  Pinned pinned{.spec = snapshot.spec(), .ids_are_positions = !snapshot.has_ids()};
-  if (snapshot.has_table_version()) pinned.spec.set_version(snapshot.table_version());
-  for (const DataFile& file : snapshot.files()) pinned.files.insert(file.url());
-  return pinned;
-}
-
+// Those with earlier rules.
 std::vector<Pinned> PinnedBy(const Plan& plan) {
   std::vector<Pinned> tables;
-  if (plan.has_opening()) {
-    for (const Input& input : AcceptedInputs(plan).tables) {
-      if (input.recalled) tables.push_back(PinnedBy(*input.recalled));
-      // A Delta table's files are those of its log, and this generation will open them.
-      if (input.table.listing.declared || input.recalled) continue;
-      Pinned& pinned = tables.emplace_back(input.table.spec);
-      for (const table::ListedFile& file : input.table.listing.files) pinned.files.insert(file.object.url);
+  std::vector<Input> inputs = plan.has_opening() ? AcceptedInputs(plan).tables : InputsOf(plan.spec());
+  for (Input& input : inputs) {
+    const Snapshot& stored = input.recalled ? *input.recalled : SnapshotOf(plan, input);
+    // Only a client can list a scan, and it declares the files, as a log does.
+    if (input.table.spec.has_scan()) continue;
+    if (plan.format_version() == kBuildGeneration && !HasEarlierRules(stored)) continue;
+    Pinned pinned{std::move(input.table)};
+    if (plan.has_opening() && !input.recalled) {
+      if (pinned.table.listing.declared) continue;
+      for (const table::ListedFile& file : pinned.table.listing.files) pinned.files.insert(file.object.url);
+    } else {
+      pinned.snapshot = stored;
+      if (stored.has_table_version()) pinned.table.spec.set_version(stored.table_version());
+      for (const DataFile& file : stored.files()) pinned.files.insert(file.url());
     }
-    return tables;
-  }
-  for (const Snapshot* snapshot : {&plan.queries(), &plan.base(), &plan.exclusions()}) {
-    if (!snapshot->spec().url().empty()) tables.emplace_back(PinnedBy(*snapshot)).snapshot = snapshot;
+    if (!pinned.files.empty()) tables.push_back(std::move(pinned));
   }
   return tables;
 }
 
-bool IsTrue(const Pinned& pinned, const table::Listing& listing) {
-  if (listing.declared) return table::TwinColumns(*listing.declared->schema).empty();
-  if (pinned.ids_are_positions) table::RequireClearOrder(listing);
-  std::set<std::string> files;
+// Other files may have come since the job was accepted. The earliest generations could miss some that had
+// not: the rest of a stream's batch, and those that they took for checksums. They also confused twin columns.
+bool ListsAlike(const Plan& plan, const Pinned& pinned, const table::Listing& listing) {
+  const bool is_earliest = plan.format_version() < kFirstWithTrueSnapshots;
+  if (listing.declared) return !is_earliest || table::TwinColumns(*listing.declared->schema).empty();
+  size_t found = 0;
   for (const table::ListedFile& file : listing.files) {
-    // Other new files may have come since the job was accepted, but these were taken for checksums.
-    if (absl::StrContains(file.object.url, ".crc/") && !pinned.files.contains(file.object.url)) return false;
-    files.insert(file.object.url);
+    if (pinned.files.contains(file.object.url)) {
+      ++found;
+    } else if (is_earliest && (listing.has_stream || absl::StrContains(file.object.url, ".crc/"))) {
+      return false;
+    }
   }
-  // It may hold half of a stream's batch.
-  return listing.has_stream ? files == pinned.files : std::ranges::includes(files, pinned.files);
+  return found == pinned.files.size();
+}
+
+bool OpensAlike(Store& store, Pinned& pinned, table::Listing listing, Pool& store_pool) {
+  if (!pinned.snapshot) return true;
+  const Snapshot& stored = *pinned.snapshot;
+  if (!listing.declared)
+    std::erase_if(listing.files, [&](const auto& file) { return !pinned.files.contains(file.object.url); });
+  if (listing.files.empty()) return true;
+  pinned.table.listing = std::move(listing);
+  const Snapshot now = table::OpenColumns(store, pinned.table, store_pool);
+  CheckPackedVectors(store, stored, store_pool);
+  return now.has_ids() == stored.has_ids() && now.vector_column() == stored.vector_column();
 }
 
 // For a Delta table whose log has lost that version. Twins are confused only where two spellings meet.
@@ -87,17 +99,22 @@ bool SpellsColumnsAlike(Store& store, const Snapshot& table, Pool& store_pool) {
   return folded.size() == names.size();
 }
 
-bool IsTrue(Store& store, const Pinned& pinned, Pool& store_pool) {
+bool IsTrue(Store& store, const Plan& plan, Pinned& pinned, Pool& store_pool) {
+  const TableSpec& spec = pinned.table.spec;
+  table::Listing listing;
   try {
-    return IsTrue(pinned, table::ListTable(store, pinned.spec, store_pool, pinned.files));
+    listing = table::ListTable(store, spec, store_pool, pinned.files);
   } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable || pinned.snapshot == nullptr || !pinned.spec.has_version())
+    if (error.kind() == ErrorKind::kUnavailable || !pinned.snapshot || !spec.has_version()) throw;
+    const auto entries = delta::ListEntries(store, spec.url());
+    if (entries.empty() || entries.contains(0)) throw;
+    if (plan.format_version() < kFirstWithTrueSnapshots &&
+        !SpellsColumnsAlike(store, *pinned.snapshot, store_pool))
       throw;
-    const auto entries = delta::ListEntries(store, pinned.spec.url());
-    if (entries.empty() || entries.contains(0) || !SpellsColumnsAlike(store, *pinned.snapshot, store_pool))
-      throw;
+    CheckPackedVectors(store, *pinned.snapshot, store_pool);
     return true;
   }
+  return ListsAlike(plan, pinned, listing) && OpensAlike(store, pinned, std::move(listing), store_pool);
 }
 
 }  // namespace
@@ -105,17 +122,17 @@ bool IsTrue(Store& store, const Pinned& pinned, Pool& store_pool) {
 std::optional<Error> ObjectionToInputs(Store& store, const Plan& plan, Pool& store_pool) {
   if (const std::string objection = ObjectionToSnapshots(plan); !objection.empty())
     return OldJobError(objection);
-  if (plan.format_version() >= kFirstWithTrueSnapshots) return std::nullopt;
   const auto is_seen = [&](const std::string& url) { return table::FindsAnythingAt(store, url); };
-  for (const Pinned& pinned : PinnedBy(plan)) {
+  for (Pinned& pinned : PinnedBy(plan)) {
+    const TableSpec& spec = pinned.table.spec;
     try {
       // This node may lack the mount. If the table is gone, the workers say so.
-      if (!std::ranges::all_of(UrlsOf(pinned.spec), is_seen) || IsTrue(store, pinned, store_pool)) continue;
+      if (!std::ranges::all_of(UrlsOf(spec), is_seen) || IsTrue(store, plan, pinned, store_pool)) continue;
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
       return OldJobError(std::string("and this one refuses its input: ") + error.what());
     }
-    return OldJobError("which found other files or columns in " + pinned.spec.url() + " than this one does");
+    return OldJobError("which found other files or columns in " + spec.url() + " than this one does");
   }
   return std::nullopt;
 }

@@ -1,4 +1,4 @@
-// An earlier generation chose a job's files by rules that have since been mended.
+// Another generation pinned a job's inputs, by rules that may have been mended since.
 #pragma once
 
 #include <optional>
@@ -10,8 +10,8 @@
 
 namespace nearjoin {
 
-// Lists the inputs of such a plan again. Gives the job's failure if this generation would not have pinned
-// them so.
+// Lists and opens such inputs again. Gives the job's failure if this generation would not have pinned them
+// so.
 std::optional<Error> ObjectionToInputs(Store& store, const Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

@@ -96,6 +96,8 @@ Inputs InputsOf(const Plan& plan, const Opening& opening) {
     const Opening::Table& table = opening.tables(number++);
     input.table.listing = table::FromStored(table.listing());
     if (table.has_recalled()) input.recalled = table.recalled();
+    if (!HasEarlierRules(SnapshotOf(plan, input))) continue;
+    for (table::ListedFile& file : input.table.listing.files) file.facts.clear();
   }
   return inputs;
 }

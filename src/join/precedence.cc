@@ -1,10 +1,7 @@
 #include "join/precedence.h"
 
-#include <format>
-
 #include "base/arithmetic.h"
 #include "base/choices.h"
-#include "table/file/types.h"
 
 namespace nearjoin {
 namespace {
@@ -21,15 +18,6 @@ std::shared_ptr<arrow::Array> OrderKeys(const JobSpec& spec, const Columns& colu
 }
 
 }  // namespace
-
-void RequireOrder(const arrow::Field& column) {
-  const arrow::Type::type type = table::HeldType(column.type())->id();
-  if (arrow::is_base_binary_like(type) || (arrow::is_fixed_width(type) && !arrow::is_interval(type))) return;
-  throw Error(
-      ErrorKind::kUsage,
-      std::format("--prefer column '{}' is {}, which has no order", column.name(), column.type()->ToString()),
-      "name numbers, text, bytes, booleans, dates or times; a field of a struct is written a.b");
-}
 
 Precedence::Precedence(const JobSpec& spec, const std::vector<Batch>& rows,
                        const std::shared_ptr<arrow::Array>& ids, std::span<const KeyNumbers> differ_keys,

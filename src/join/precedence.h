@@ -10,9 +10,6 @@
 
 namespace nearjoin {
 
-// Throws kUsage unless the column can be one of --prefer.
-void RequireOrder(const arrow::Field& column);
-
 class Precedence {
  public:
   // `ids` are those of all `rows`, which have Columns::OfBase. It adds the ranks and the hidden rows to

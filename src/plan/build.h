@@ -9,9 +9,5 @@ namespace nearjoin {
 // Raise it with any change to one of those. Nodes of other generations then keep apart, and a job that an
 // earlier one left unfinished is laid out again. Release 0.1.0 is generation 1.
 inline constexpr uint32_t kBuildGeneration = 10;
-// Earlier generations may have pinned the wrong files or rows.
-inline constexpr uint32_t kFirstWithTrueSnapshots = 4;
-// Earlier generations may have skipped rows by false bounds, or given folders the wrong type in a condition.
-inline constexpr uint32_t kFirstWithTrueComparisons = 6;
 
 }  // namespace nearjoin

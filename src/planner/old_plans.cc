@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "plan/build.h"
 #include "table/filter/comparisons.h"
 #include "table/snapshot.h"
 

@@ -154,6 +154,7 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
     current.mutable_files(i)->set_changed_ms(stored.files(i).changed_ms());
     current.mutable_files(i)->set_footer(stored.files(i).footer());
   }
+  current.set_rules(stored.rules());
   current.clear_expected_matches();
   if (stored.has_expected_matches()) current.set_expected_matches(stored.expected_matches());
   current.set_counted_matches(stored.counted_matches());

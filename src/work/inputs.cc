@@ -1,7 +1,6 @@
 #include "work/inputs.h"
 
 #include <arrow/type.h>
-#include <arrow/util/key_value_metadata.h>
 
 #include <format>
 #include <utility>
@@ -10,14 +9,15 @@
 #include "base/reading_room.h"
 #include "index/freshness.h"
 #include "join/exclusions.h"
-#include "join/precedence.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
 #include "plan/build.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
+#include "table/file/order.h"
 #include "table/file/vector_type.h"
+#include "table/filter/comparisons.h"
 #include "table/opening/filter_sample.h"
 #include "table/opening/joined_tables.h"
 #include "table/opening/table_columns.h"
@@ -35,7 +35,8 @@ void RequireJoinable(const Plan& plan) {
   for (int key = 0; key < plan.spec().distinct_on_size(); ++key)
     RequireGroupKey(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key));
   for (int key = 0; key < plan.spec().dedup().prefer_size(); ++key)
-    RequireOrder(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key));
+    table::RequireOrder(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key),
+                        plan.base().spec().url());
   if (plan.queries().rows() == 0 || plan.base().rows() == 0) return;
   if (plan.queries().dims() != plan.base().dims() && plan.queries().dims() > 0 && plan.base().dims() > 0) {
     throw Error(ErrorKind::kInput,
@@ -66,22 +67,20 @@ void RequireJoinable(const Plan& plan) {
   RequireComparableExclusions(plan.exclusions(), plan.queries(), plan.base());
 }
 
-// A dictionary is read as its values, which would lose the order that it declares. Python decodes one
-// in its copy of a table, and marks the column.
-void RefuseOrderedCategories(const Dedup& dedup, const table::Listing& listing) {
-  for (const Dedup::Preference& preference : dedup.prefer()) {
-    const auto field =
-        listing.first_file ? listing.first_file->schema->GetFieldByName(preference.column()) : nullptr;
-    const auto* type = field ? dynamic_cast<const arrow::DictionaryType*>(field->type().get()) : nullptr;
-    const bool was_ordered = field && field->metadata() && field->metadata()->Contains("nearjoinOrdered");
-    if (!was_ordered && (type == nullptr || !type->ordered())) continue;
-    throw Error(ErrorKind::kUsage,
-                std::format("--prefer column '{}' has categories in an order of its own", field->name()),
-                "store their codes in a column, or the values as a plain one, and prefer by that");
+// The side's columns that --prefer or --where puts in order.
+std::vector<std::string> OrderedColumnsOf(const JobSpec& spec, table::Term::Side side) {
+  std::vector<std::string> names;
+  for (const Dedup::Preference& preference : spec.dedup().prefer()) names.push_back(preference.column());
+  if (spec.where().empty()) return names;
+  const auto parsed = table::ParsePairFilter(spec.where());
+  for (const size_t place : table::OrderedColumns(parsed->filter.condition)) {
+    if (const table::Term& term = parsed->terms[place]; term.side == side)
+      names.push_back(parsed->columns[side][term.column]);
   }
+  return names;
 }
 
-Snapshot& SnapshotOf(Plan& plan, const Input& input) {
+Snapshot& MutableSnapshotOf(Plan& plan, const Input& input) {
   if (input.side == "query") return *plan.mutable_queries();
   return input.side == "base" ? *plan.mutable_base() : *plan.mutable_exclusions();
 }
@@ -92,9 +91,10 @@ void OpenEach(Plan& plan, const Inputs& inputs, Pool& store_pool,
   store_pool.ParallelFor(snapshots.size(), [&](size_t number) {
     const Input& input = inputs.tables[number];
     NamingSide(input, [&] { snapshots[number] = input.recalled ? *input.recalled : open(input); });
+    if (!input.recalled) snapshots[number].set_rules(kBuildGeneration);
   });
   for (size_t number = 0; number < snapshots.size(); ++number) {
-    Snapshot& pinned = SnapshotOf(plan, inputs.tables[number]);
+    Snapshot& pinned = MutableSnapshotOf(plan, inputs.tables[number]);
     // A job that was accepted with them goes on.
     if (snapshots[number].reads_16_bit_integers() && !pinned.reads_16_bit_integers())
       table::RefuseUntyped16Bits(snapshots[number].spec().url());
@@ -131,11 +131,18 @@ std::vector<Input> InputsOf(const JobSpec& spec) {
   };
   std::vector<Input> inputs{{"query", {with_keys(spec.queries(), QueryKeyColumns(spec))}, !spec.has_dedup()},
                             {"base", {with_keys(spec.base(), BaseKeyColumns(spec))}, !spec.has_dedup()}};
+  inputs[0].table.ordered = OrderedColumnsOf(spec, table::Term::kQuery);
+  inputs[1].table.ordered = OrderedColumnsOf(spec, table::Term::kBase);
   if (!spec.exclude().empty())
     inputs.push_back({.side = "exclude",
                       .table = {.spec = ExclusionsSpec(spec), .wants_vectors = false},
                       .is_joined = false});
   return inputs;
+}
+
+const Snapshot& SnapshotOf(const Plan& plan, const Input& input) {
+  if (input.side == "query") return plan.queries();
+  return input.side == "base" ? plan.base() : plan.exclusions();
 }
 
 void NamingSide(const Input& input, const std::function<void()>& open) {
@@ -144,21 +151,25 @@ void NamingSide(const Input& input, const std::function<void()>& open) {
 
 Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
   Inputs inputs{InputsOf(spec)};
-  store_pool.ParallelFor(spec.has_dedup() ? 1 : inputs.tables.size(), [&](size_t number) {
+  std::vector<TableSpec> specs;
+  for (const Input& input : inputs.tables) specs.push_back(input.table.spec);
+  std::vector<table::Listing> listings;
+  const std::function<void()> calls[] = {
+      [&] { listings = table::ListTables(store, specs, store_pool); },
+      [&] {
+        if (spec.kind() == JobSpec::JOIN && !spec.has_dedup() && !spec.index().empty())
+          inputs.index = FindIndex(store, spec.index());
+      }};
+  store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
+  store_pool.ParallelFor(inputs.tables.size(), [&](size_t number) {
     Input& input = inputs.tables[number];
-    if (input.side == "base" && input.is_joined && !spec.index().empty()) {
-      inputs.index = FindIndex(store, spec.index());
-      // A fresh index knows the base's files, so their footers need not be read.
-      if (inputs.index && BaseKeyColumns(spec).empty())
-        input.recalled = RecallBase(store, *inputs.index, spec.base(), store_pool);
-    }
+    // A fresh index knows the base's files, so their footers need not be read.
+    if (input.side == "base" && inputs.index && BaseKeyColumns(spec).empty())
+      input.recalled = RecallBase(store, *inputs.index, spec.base(), listings[number], store_pool);
     if (input.recalled) return;
-    input.table.listing = table::ListTable(store, input.table.spec, store_pool);
+    input.table.listing = std::move(listings[number]);
     NamingSide(input, [&] { table::LearnColumns(store, input.table.spec, input.table.listing); });
   });
-  RefuseOrderedCategories(spec.dedup(), inputs.tables.front().table.listing);
-  // One listing gives both sides one snapshot, however the table changes meanwhile.
-  if (spec.has_dedup()) inputs.tables.back().table.listing = inputs.tables.front().table.listing;
   return inputs;
 }
 
@@ -177,6 +188,8 @@ void OpenInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool
     Snapshot snapshot =
         table::OpenListed(store, input.table, store_pool, input.surveyed ? &*input.surveyed : nullptr);
     if (input.side == "query") table::BoundMatches(store, snapshot, store_pool, CountedMatches(input));
+    if (input.side == "base" && inputs.index && HasEarlierRules(inputs.index->manifest.base()))
+      CheckPackedVectors(store, snapshot, store_pool);
     return snapshot;
   });
 }

@@ -31,6 +31,9 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool);
 // For a build, finds the index that its output has pinned. Files that this knows need not be opened.
 void FindEarlierIndex(Inputs& inputs, const Plan& plan, Store& store, Pool& store_pool);
 
+// The plan's snapshot of that input.
+const Snapshot& SnapshotOf(const Plan& plan, const Input& input);
+
 // See the function of that name in table/opening/joined_tables.h.
 void NamingSide(const Input& input, const std::function<void()>& open);
 

@@ -1,5 +1,6 @@
 #include "index/freshness.h"
 
+#include "plan/build.h"
 #include "plan/records.h"
 #include "support/tables.h"
 
@@ -14,6 +15,7 @@ class RecallTest : public TableTest {
     spec.add_columns("price");
     index.manifest.set_format_version(kIndexVersion);
     *index.manifest.mutable_base() = Open();
+    index.manifest.mutable_base()->set_rules(kBuildGeneration);
   }
 
   void PutRows(const std::string& name) {
@@ -24,7 +26,9 @@ class RecallTest : public TableTest {
                {"size", Ids("[7, 8]")}});
   }
 
-  std::optional<Snapshot> Recall() { return RecallBase(store, index, spec, pool); }
+  std::optional<Snapshot> Recall() {
+    return RecallBase(store, index, spec, table::ListTable(store, spec, pool), pool);
+  }
 
   StoredIndex index;
 };
@@ -37,6 +41,7 @@ TEST_F(RecallTest, GivesTheSnapshotOfAnyOfTheColumnsWithoutReadingAFile) {
     const Snapshot recalled = Recall().value();
     EXPECT_EQ(store.reads, 0);
     EXPECT_GE(recalled.attribute_bytes(), opened.attribute_bytes());
+    opened.set_rules(kBuildGeneration);
     opened.set_attribute_bytes(recalled.attribute_bytes());
     EXPECT_EQ(ToJson(recalled), ToJson(opened));
   }
@@ -51,6 +56,11 @@ TEST_F(RecallTest, GivesNothingIfTheTableIsReadInAnotherWay) {
   EXPECT_FALSE(Recall());
   spec = same;
   spec.set_id_column("price");
+  EXPECT_FALSE(Recall());
+}
+
+TEST_F(RecallTest, GivesNothingThatAnotherGenerationListed) {
+  index.manifest.mutable_base()->set_rules(kBuildGeneration - 1);
   EXPECT_FALSE(Recall());
 }
 

@@ -75,6 +75,8 @@ class FileReader {
 
   const ColumnTree& columns() const { return columns_ ? *columns_ : columns_.emplace(*schema()); }
   FieldPtr field(int column) const { return columns().Flat(column); }
+  // The same, with whatever its writer said of it that reading drops. See file/order.h.
+  virtual FieldPtr AsWritten(int column) const { return field(column); }
 
   // What a snapshot must know of the file. Later readers get the seek points back in their DataFile.
   virtual Survey TakeSurvey(const SurveyRequest& request) = 0;

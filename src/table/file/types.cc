@@ -138,7 +138,7 @@ std::shared_ptr<arrow::Array> ConformToTable(const arrow::Array& stored, const a
 }
 
 std::string ExtensionOf(const arrow::Field& column) {
-  return column.metadata() ? column.metadata()->Get("ARROW:extension:name").ValueOr("") : "";
+  return column.metadata() ? column.metadata()->Get(kExtensionKey).ValueOr("") : "";
 }
 
 void RequireUsable(const arrow::Field& column) {

@@ -31,6 +31,7 @@ std::shared_ptr<arrow::Array> ConformToTable(const arrow::Array& stored, const a
 
 // The name of the column's extension type, if Arrow does not know it. Otherwise empty.
 std::string ExtensionOf(const arrow::Field& column);
+inline constexpr const char* kExtensionKey = "ARROW:extension:name";  // In a column's metadata.
 inline constexpr const char* kTensorExtension = "arrow.fixed_shape_tensor";
 
 // Throws Unusable for a column that is nested too deeply for Arrow's messages, has a decimal whose scale

@@ -259,6 +259,15 @@ bool IsOrdering(const std::string& comparison) {
   return comparison.starts_with("less") || comparison.starts_with("greater");
 }
 
+std::set<size_t> OrderedColumns(const Condition& condition) {
+  std::set<size_t> columns;
+  for (const Condition& part : condition.parts) columns.merge(OrderedColumns(part));
+  for (const Operand& operand : condition.operands) {
+    if (operand.kind == Operand::kColumn && IsOrdering(condition.comparison)) columns.insert(operand.column);
+  }
+  return columns;
+}
+
 std::optional<std::string> BytesOfDigest(const std::string& text) {
   constexpr size_t kLeastBytes = 8;
   const auto bytes = ParseHexadecimal(text);

@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "table/file/columns.h"
@@ -37,6 +38,8 @@ bool IsNumber(const TypePtr& type);
 bool IsBytes(const TypePtr& type);
 // Whether Arrow's comparison of that name asks for more than equality.
 bool IsOrdering(const std::string& comparison);
+// The places of the columns that meet such a comparison.
+std::set<size_t> OrderedColumns(const Condition& condition);
 
 // It holds every integer and every usual decimal exactly, which a double does not.
 TypePtr WideDecimal();

@@ -5,15 +5,19 @@
 #include <algorithm>
 #include <bit>
 #include <format>
+#include <functional>
 #include <unordered_map>
 
 #include "base/count_up.h"
 #include "base/hash.h"
+#include "base/letter_case.h"
 #include "base/reading_room.h"
 #include "store/url.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file/order.h"
 #include "table/file/vector_type.h"
+#include "table/filter/comparisons.h"
 #include "table/listing/file_order.h"
 #include "table/listing/managed_folders.h"
 #include "table/listing/partition_filter.h"
@@ -53,6 +57,7 @@ class SnapshotOpener {
         listing_(table.listing),
         columns_(ChooseColumns(store, spec_, listing_, table.wants_vectors)),
         has_files_(!listing_.files.empty()),
+        ordered_(table.ordered),
         may_pass_(listing_.files.size(), true) {
     *snapshot_.mutable_spec() = WithoutListing(spec_);
     snapshot_.set_vector_column(columns_.vector);
@@ -96,6 +101,13 @@ class SnapshotOpener {
       *(by_url[file.url()] = kept.files(found->second)).mutable_file() = file;
     }
     return by_url;
+  }
+
+  Snapshot OpenColumns() {
+    SurveyFiles(CountUpTo(listing_.files.size()));
+    CheckShareOfRuledOut(0, 1);
+    SettleColumns();
+    return std::move(snapshot_);
   }
 
   Snapshot Open(const SurveyedFiles* surveyed) {
@@ -209,6 +221,7 @@ class SnapshotOpener {
   void FilterByPartition(std::span<const ListedFile> all_files) {
     const auto filter = SharedFilter(spec_.where());
     filter_columns_ = filter->columns;
+    for (const size_t place : OrderedColumns(filter->condition)) ordered_.push_back(filter_columns_[place]);
     PartitionVerdict verdict = FilterPartitions(*filter, listing_, spec_.url());
     if (!IsDeclared()) filtered_folders_ = arrow::Schema(verdict.columns).field_names();
     std::vector<ListedFile> files;
@@ -318,6 +331,10 @@ class SnapshotOpener {
     RequireFilteredFoldersFit(listing_.files[index], opened);
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
     spellings_.Note(opened.reader().columns(), facts);
+    // A table format's types say what its files' values mean.
+    for (const std::string& name : ordered_) {
+      if (!IsDeclared()) RequireOrder(opened.reader(), name, file.url());
+    }
     for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
     if (snapshot_.filters_rows()) {
       for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
@@ -335,6 +352,8 @@ class SnapshotOpener {
 
   void RequireFilteredFoldersFit(const ListedFile& listed, const TableFile& opened) const {
     for (const std::string& name : filtered_folders_) {
+      if (std::ranges::any_of(ordered_, std::bind_front(AreAlikeButForCase, name)))
+        RequireOrder(opened.reader(), name, listed.object.url);
       const auto value = listed.partition_values.find(name);
       if (value != listed.partition_values.end() && !IsId(name))
         RequireFolderFitsRows(opened, name, value->second);
@@ -358,6 +377,8 @@ class SnapshotOpener {
         RequireFilteredFoldersFit(listed, TableFile::Identify(store_, snapshot_, file));
       });
     } catch (const UnclearColumn&) {
+      throw;
+    } catch (const NoOrder&) {
       throw;
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
@@ -601,6 +622,7 @@ class SnapshotOpener {
   Listing listing_;
   TableColumns columns_;
   bool has_files_;
+  std::vector<std::string> ordered_;  // The columns that must have an order.
   std::vector<std::string> filter_columns_;
   std::vector<std::string> filtered_folders_;  // Those of them for which the filter goes by folders.
   std::vector<const ListedFile*> ruled_out_;   // By those folders, in the caller's listing.
@@ -637,6 +659,10 @@ void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool
 
 Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool, const SurveyedFiles* surveyed) {
   return SnapshotOpener(store, table, pool).Open(surveyed);
+}
+
+Snapshot OpenColumns(Store& store, const ListedTable& table, Pool& pool) {
+  return SnapshotOpener(store, table, pool).OpenColumns();
 }
 
 SurveyedFiles SurveyShare(Store& store, const ListedTable& table, uint32_t share, uint32_t shares,

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/pool.h"
 #include "table/listing.pb.h"
@@ -15,6 +17,7 @@ struct ListedTable {
   bool wants_vectors = true;
   // If set, the snapshot keeps its files' facts, for programs of just this generation.
   uint32_t facts_generation = 0;
+  std::vector<std::string> ordered = {};  // The columns that must have an order, besides the filter's.
 };
 
 // See TableSpec::shares.
@@ -26,6 +29,9 @@ void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool
 // As OpenSnapshot. `surveyed` has the files of every SurveyShare, in any order, and gives the same snapshot.
 Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool,
                     const SurveyedFiles* surveyed = nullptr);
+
+// Opens each file and settles the columns, and so throws what OpenListed would for those. It reads no row.
+Snapshot OpenColumns(Store& store, const ListedTable& table, Pool& pool);
 
 SurveyedFiles SurveyShare(Store& store, const ListedTable& table, uint32_t share, uint32_t shares,
                           Pool& pool);

@@ -1,7 +1,9 @@
 #include "table/parquet/parquet_file.h"
 
+#include <absl/strings/ascii.h>
 #include <arrow/array.h>
 #include <arrow/array/concatenate.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/statistics.h>
 
@@ -51,6 +53,13 @@ bool HasLostZone(const arrow::DataType& written, const arrow::DataType& read) {
   return ZonesIn(read) < ZonesIn(written);
 }
 
+// Arrow gives any other type, such as an INTERVAL or an ENUM, as its bare bytes.
+bool HasLikeInArrow(const parquet::LogicalType& type) {
+  return type.is_none() || type.is_null() || type.is_string() || type.is_JSON() || type.is_UUID() ||
+         type.is_int() || type.is_decimal() || type.is_float16() || type.is_date() || type.is_time() ||
+         type.is_timestamp();
+}
+
 // After an append, the footer is the last file's, but its offsets lead into the first. They then fall short
 // of the footer by the size of the earlier files, and by anything that they do not describe.
 void RequireOneFile(const FileBytes& bytes, const FooterWindows& footer) {
@@ -93,6 +102,20 @@ class ParquetFile : public FileReader {
 
   const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
   uint64_t rows() const override { return group_starts_.back(); }
+
+  FieldPtr AsWritten(int column) const override {
+    const FieldPtr read = field(column);
+    if (const auto& stored = Stored(column); stored.is_leaf()) {
+      const parquet::LogicalType& type =
+          *footer_.first().schema()->Column(stored.column_index)->logical_type();
+      if (!HasLikeInArrow(type))
+        return read->WithMetadata(arrow::key_value_metadata(
+            {kExtensionKey}, {"parquet." + absl::AsciiStrToLower(type.ToString())}));
+    }
+    const FieldPtr written =
+        manifest_.origin_schema ? FindFlat(*manifest_.origin_schema, read->name(), bytes_.url()) : nullptr;
+    return written ? written : read;
+  }
 
   Survey TakeSurvey(const SurveyRequest& request) override {
     Survey survey{.decoding_bytes = footer_.unusual_bytes()};

@@ -20,6 +20,10 @@ class IndexedFile : public FileReader {
   const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
   uint64_t rows() const override { return file_->rows(); }
 
+  FieldPtr AsWritten(int column) const override {
+    return column == index_column_ ? field(column) : file_->AsWritten(Stored(column));
+  }
+
   Survey TakeSurvey(const SurveyRequest& request) override {
     SurveyRequest stored = request;
     const uint64_t uses = std::erase(stored.attribute_columns, index_column_);

@@ -1,0 +1,18 @@
+# Categories and intervals were ordered by their bytes
+
+**Found by** three independent tests, of connectors, of daily work and of `dedup`.
+
+**How it showed.** With low < mid < high, `--prefer "tier DESC"` kept the row with "mid". That needed the column to be a field, in another letter case, in
+a later file, of numbers, a partition, or polars' Enum. Filters and conditions never asked. Parquet's INTERVAL was compared as little-endian bytes.
+
+**Cause.** The guard listed one bad form, and looked for it in one file by its exact name.
+
+**Fix.** `table::RequireOrder` lists the types that are known to have an order, and refuses the rest. It is asked as each file is opened, for the columns
+of `--prefer` and of every ordering comparison. It sees the column as its writer declared it: Parquet's logical type, the stored Arrow schema, polars'
+metadata and pandas' note. Following the true order was rejected: files may disagree on it, and Parquet does not keep it for numbers.
+
+No file shows that DuckDB's text was an `ENUM`, and DuckDB itself reads it back as `VARCHAR`. A Delta table likewise declares plain values.
+
+**Test.** `tests/e2e/inputs/test_order.py`.
+
+**Cost.** A filter such as `stars >= 4` on ordered categories is refused even if their order happens to be the plain one.
