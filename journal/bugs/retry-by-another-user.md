@@ -1,4 +1,4 @@
-# A retry by another user, or with other addresses, lost its command's turn
+# A retry by another user, or with other addresses, lost its command's turn (overruled in part by [who a job is](../who-a-job-is.md))
 
 **Found by** an independent check of the order of jobs, and a review of [its first fix](retry-lost-the-first-commands-turn.md).
 

@@ -1,4 +1,4 @@
-# A retry in another container lost its command's turn
+# A retry in another container lost its command's turn (overruled in part by [who a job is](../who-a-job-is.md))
 
 **Found by** an independent test of [an earlier fix](retry-by-another-user.md), which caused it.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A waiting command has both, under one signed name. The signature includes the boot's id, since machines may share a home.
 
-**Test.** `test_a_command_in_another_network_keeps_its_turn_while_it_lives`.
+**Test.** `test_a_command_in_another_network_keeps_its_turn`.
 
 **Cost.** One small local file during a submit.

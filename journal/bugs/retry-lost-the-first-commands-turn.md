@@ -1,4 +1,4 @@
-# A waiting command's retry replaced a later job's result
+# A waiting command's retry replaced a later job's result (overruled in part by [who a job is](../who-a-job-is.md))
 
 **Found by** an independent check of the order of jobs. It was [known](second-command-gave-a-job-its-place.md).
 

@@ -1,0 +1,17 @@
+# A cluster committed a job on a bare mount point
+
+**Found by** an independent test of lost shares.
+
+**How it showed.** All nodes of one machine lost the output's share. The next job made a new table on their own disk, and
+exited with 0. So did its retry once the share was back, while readers saw the old rows.
+
+**Cause.** The only proof was that workers saw the leader's marker, which holds on a bare folder that they share.
+
+**Fix.** With each try, the client names the latest result that it sees, or else the nearest folder that is not empty
+(`job/landmark`). A leader that lacks it writes nothing, asks the standbys, and says "try again". The leader's own history
+could not decide this, since users delete outputs.
+
+**Test.** `test_nodes_that_have_all_lost_the_share_accept_no_job`.
+
+**Cost.** A few looks for each submit. A client whose own mount hangs loses 2 s, and names nothing. One that has other
+files than the nodes at the output's path now exits with 4. If the client lacks the share too, nobody can tell.

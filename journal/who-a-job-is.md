@@ -1,0 +1,48 @@
+# A job is known by its output and its first try
+
+## The problem
+
+An earlier job could replace a later result in six ways, and each had one cause: its retry passed for a new job, or a new
+command passed for an old one. A job without a cluster kept its records by the spelling of `--out`, and forgot them when
+it could not see a marker. A command that was not accepted had its place only while its process lived.
+
+## The rules
+
+- A job without a cluster writes the file to which its link leads at the start, and its records lie beside that file. A
+  plan that is read from such records names the output around them, wherever that has been moved.
+- An id has the turn of its first try. The client leaves a note until the job is accepted, and a leader that says "try
+  again" stores the command's age.
+- A command without an id takes up an interrupted job only if no other job has taken a turn for those rows since.
+- Only a footer that was read lets a named plan be forgotten. A plan that has lost its marker gets it back.
+- A draft stays until its id is taken, a later job has replaced its rows, or a week has passed.
+
+## The options
+
+| Question | Option | Why not |
+|---|---|---|
+| Links | Keep the records beside the link, and take the turn from a marker with the same id | A job that has ended has no marker, so its retry by the file's name was still new |
+| | Keep the link as `out`, and add the file as a field | A resumed plan would publish through a link that may have changed since |
+| A command that was put off | Write its marker at once | With no worker up, the leader may be on a bare mount point. The output may also be what is down |
+| | The history's refusal | It has only 50 jobs, and a leader's wall clock |
+| | Store every command before its draft | One more write and deletion for each job, to cover a leader that dies within its first answer |
+| A command without an id | Raise the turn of the interrupted run | Its process may only be paused, and would publish under the old turn |
+| | A new run that inherits the parts | Parts belong to their run's folder, by which `clean` judges them, so all would be copied |
+| `clean` beside a draft | Store an ending, and then delete the marker | The plan may land and commit between the look and that write, so the ending could be false |
+| | Store an outcome instead | It is safe, but leaves a record beside the file for each dead draft |
+
+[An earlier entry](bugs/retry-by-another-user.md) wanted the retry of a killed command to be new, since "the next day's
+run would get the old turn". But that run has the same id and options, so it is that job, as it would be had the plan been
+stored a moment sooner.
+
+## The cost
+
+- A cluster's draft lists one more folder, and reads the records' identity. Its client lists the output's log.
+- A command with an id creates and deletes an empty file in its home, and for a cluster one in `/dev/shm`.
+- A command without an id starts over if another job for the same rows was accepted after its interrupted one.
+- A link that is pointed elsewhere names another output. A job that ends after that exits with 4, and its retry is new.
+- A killed draft leaves a marker of about 100 bytes for a week, unless the output is written again.
+
+## What stays
+
+- A retry on another machine is new if no leader has answered the first command. No byte of that exists there.
+- A rerun without an id has its old turn towards a command that is still waiting to be accepted, and has left no marker.
