@@ -36,15 +36,17 @@ SIZES = ["--threads", 1, "--memory", "1G", "--scratch-size", 0]
 # Jobs that were killed on their way to an ending, each with the write that it never got past. Those whose
 # names end in -file or -offer have a .parquet file or an Iceberg table as their output.
 STOPPED_AT = {
-    "decided": "/_writes_version_",
+    "decided": "verdict",
+    "decided-file": "verdict",
     "attempted": "/_delta_log/",
     "published": "/ending.json",
     "attempted-file": r"\.parquet$",
     "published-file": "/ending.json",
-    "decided-offer": "/_offers/",
+    "decided-offer": "verdict|/_offers/",
     "published-offer": "/ending.json",
     "cancelling": "/ending.json",
-    "withdrawing": "/ending.json",
+    "alone-decided": "verdict",
+    "alone-decided-file": "verdict",
     "alone-attempted": "/_delta_log/",
     "alone-attempted-file": r"\.parquet$",
     "midway": "/0000001-",
@@ -123,23 +125,21 @@ def kill_after_one_part(nearjoin, minio):
 
 
 class Obstacles:
-    """Holds back the writes of STOPPED_AT. The entry of a job that is to withdraw gets no clear answer."""
+    """Holds back the writes of STOPPED_AT, and denies the parts of the job that is to fail."""
 
     def __init__(self):
-        self.stopped, self.unanswered, self.are_killed = set(), set(), threading.Event()
+        self.stopped, self.are_killed = set(), threading.Event()
 
     def __call__(self, exchange):
         path = exchange.path.partition("?")[0]
         if exchange.command != "PUT":
             return exchange.pass_on()
         for job, write in STOPPED_AT.items():
-            if re.search(rf"/{job}(/|\.parquet$|-\w{{16}})", path) and re.search(write, path):
+            if re.search(rf"/\.?{job}(/|\.parquet|-\w{{16}})", path) and re.search(write, path):
                 self.stopped.add(job)
                 return self.are_killed.wait()
-        if re.search("/withdraw.*/_delta_log/", path) and b"WITHDRAW" not in exchange.body:
-            is_first = path not in self.unanswered
-            self.unanswered.add(path)
-            return exchange.refuse(*((500, "InternalError") if is_first else (403, "AccessDenied")))
+        if "/failed/data/" in path:
+            return exchange.refuse(403, "AccessDenied")
         return exchange.pass_on()
 
 
@@ -153,7 +153,7 @@ def submit_offer(catalog, job, cluster, **options):
 def end_jobs(nearjoin, catalog, cluster):
     client = ["--cluster", cluster.file]
     nearjoin.run(*join_of("done-file"), *client)
-    nearjoin.run(*join_of("withdrawn"), *client, code=INPUT)
+    nearjoin.run(*join_of("failed"), *client, code=INPUT)
     submit_offer(catalog, "offered", cluster)
     nearjoin.run("wait", "offered", *client)
     wait("taken", cluster.file, out=submit_offer(catalog, "taken", cluster))
