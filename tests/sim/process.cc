@@ -35,7 +35,7 @@ Process::Process(World& world, Machine& machine)
 }
 
 int64_t Process::WallMicros() {
-  return static_cast<int64_t>((kEpochSeconds + machine_.clock_skew + world_.timeline.now()) * 1e6);
+  return static_cast<int64_t>((world_.epoch_seconds + machine_.clock_skew + world_.timeline.now()) * 1e6);
 }
 
 Runtime::CpuSeconds Process::Cpu() {
@@ -57,6 +57,9 @@ void Process::Perform(std::function<void()> action) {
   if (dead_) return;
   if (pauses_ > 0) return backlog_.push_back(std::move(action));
   const LinkView links = ViewLinks();
+  const absl::Cleanup restore = [this, before = std::exchange(world_.acting, &machine_)] {
+    world_.acting = before;
+  };
   try {
     action();
   } catch (const std::exception& exception) {

@@ -190,7 +190,7 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
     if (store.is_deleted) return false;
     world.timeline.Digest(Hash(url));
     world.timeline.Trace("{} {} {}", machine.address, verb, url);
-    store.now_ms = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1000);
+    store.now_ms = static_cast<int64_t>((world.epoch_seconds + world.timeline.now()) * 1000);
     world.store.writer = &machine;
     const bool result = effect(store);
     world.store.writer = nullptr;

@@ -183,6 +183,8 @@ class World {
 
   Timeline timeline;
   Dice dice;
+  const Machine* acting = nullptr;       // Its node's code is running just now.
+  double epoch_seconds = kEpochSeconds;  // To raise it skips time on all wall clocks, the store's too.
   Weather weather;
   std::list<Cut> cuts;
   double damage = 0;  // The chance that a message between peers has a wrong byte.
