@@ -19,6 +19,7 @@
 #include "job/input_notes.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/stored_parts.h"
 #include "job/verdicts.h"
 #include "join/result.h"
 #include "plan/spec.h"
@@ -55,12 +56,6 @@ int64_t TurnOf(const std::string& tag) {
 std::string DigestOf(JobSpec options) {
   options.clear_out();
   return std::format("{:016x}", Hash(EssenceOf(options)));
-}
-
-uint64_t BytesOf(const Outcome& outcome) {
-  uint64_t bytes = 0;
-  for (const Part& part : outcome.parts()) bytes += part.size();
-  return bytes;
 }
 
 class FileOutput : public Output {

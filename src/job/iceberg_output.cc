@@ -66,7 +66,7 @@ class IcebergOutput : public Output {
     proposal.set_turn(plan_.submitted_us());
     if (WordOf(outcome) == ending::Word::kCommit) {
       *proposal.mutable_status() = outcome.status();
-      *proposal.mutable_parts() = outcome.parts();
+      for (const Part& part : outcome.parts()) (*proposal.add_parts() = part).clear_crc32();
       proposal.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
       for (const auto& [name, note] : NotesOf(plan_)) (*proposal.mutable_notes())[name] = note;
       if (const Report& report = outcome.status().report(); report.has_empty_input())

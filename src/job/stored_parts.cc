@@ -6,9 +6,9 @@
 
 #include "base/arithmetic.h"
 #include "base/checksum.h"
-#include "partition/task_io.h"
 #include "plan/folders.h"
 #include "store/url.h"
+#include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
 namespace {
@@ -47,24 +47,53 @@ bool ReadPiece(Store& store, const ObjectInfo& file, uint64_t at, std::span<char
   }
 }
 
-// Zero if it cannot be read whole.
-uint64_t StoredChecksum(Store& store, const std::string& root, const Part& part, const std::string& witness) {
+bool IsSound(Store& store, const std::string& root, const Part& part, const std::string& witness) {
   try {
     std::optional<ObjectInfo> file;
     Insist(store, root, [&] { file = store.Stat(std::format("{}/{}", root, part.path())); });
-    if (!file) return 0;
+    if (!file) return false;
+    // An earlier release's outcome has no checksums, but its Parquet files have their own.
+    if (!part.has_crc32()) return part.is_companion() || RowsIfSound(store, *file);
     uint32_t crc = 0;
     std::string piece;
     for (uint64_t at = 0; at < file->size; at += piece.size()) {
       piece.resize(std::min(kPieceBytes, file->size - at));
-      if (!ReadPiece(store, *file, at, piece, witness)) return 0;
+      if (!ReadPiece(store, *file, at, piece, witness)) return false;
       crc = Crc32(piece, crc);
     }
-    return ChecksumOfPart(part, crc);
+    return crc == part.crc32();
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kInput) throw;
-    return 0;
+    return false;
   }
+}
+
+std::set<std::string> DamagedAmong(Store& store, const std::string& root, std::span<const Part* const> parts,
+                                   Pool& store_pool, const std::string& witness) {
+  std::vector<uint8_t> is_sound(parts.size());
+  store_pool.ParallelFor(std::min(kPartsReadAtOnce, parts.size()), [&](size_t lane) {
+    for (size_t i = lane; i < parts.size(); i += kPartsReadAtOnce)
+      is_sound[i] = IsSound(store, root, *parts[i], witness);
+  });
+  std::set<std::string> damaged;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (!is_sound[i]) damaged.insert(parts[i]->path());
+  }
+  return damaged;
+}
+
+std::vector<Task> WritersOf(const std::set<std::string>& paths, const auto& receipts) {
+  const auto is_named = [&](const Part& part) { return paths.contains(part.path()); };
+  std::vector<Task> tasks;
+  for (const Receipt& receipt : receipts) {
+    if (std::ranges::any_of(receipt.parts(), is_named)) tasks.push_back(receipt.task());
+  }
+  return tasks;
+}
+
+// An index refresh keeps files of earlier jobs, which no task could write again.
+bool IsOwn(const Plan& plan, const Part& part) {
+  return IsWithin(part.path(), PartFolder(plan)) || IsWithin(part.path(), CompanionFolder(plan));
 }
 
 }  // namespace
@@ -82,8 +111,7 @@ std::set<std::string> MissingParts(Store& store, const Plan& plan,
   }
   std::set<std::string> missing;
   for (const Part& part : parts) {
-    // An index refresh keeps files of earlier jobs, which no task could write again.
-    if (!IsWithin(part.path(), folder) && !IsWithin(part.path(), companions)) continue;
+    if (!IsOwn(plan, part)) continue;
     const auto found = sizes.find(part.path());
     // An earlier release's outcome gives no size for companions.
     if (found == sizes.end() || (!part.is_companion() && found->second != part.size()))
@@ -96,26 +124,32 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
   if (plan.has_opening()) return {};
   google::protobuf::RepeatedPtrField<Part> parts;
   for (const Receipt& receipt : receipts) parts.MergeFrom(receipt.parts());
-  const std::set<std::string> missing = MissingParts(store, plan, parts);
-  const auto is_missing = [&](const Part& part) { return missing.contains(part.path()); };
-  std::vector<Task> tasks;
-  for (const Receipt& receipt : receipts) {
-    if (std::ranges::any_of(receipt.parts(), is_missing)) tasks.push_back(receipt.task());
+  return WritersOf(MissingParts(store, plan, parts), receipts);
+}
+
+std::set<std::string> DamagedParts(Store& store, const Plan& plan, const Outcome& outcome, Pool& store_pool) {
+  std::vector<const Part*> parts;
+  for (const Part& part : outcome.parts()) {
+    if (IsOwn(plan, part)) parts.push_back(&part);
   }
-  return tasks;
+  return DamagedAmong(store, PartRoot(plan), parts, store_pool, /*witness=*/"");
+}
+
+uint64_t BytesOf(const Outcome& outcome) {
+  uint64_t bytes = 0;
+  for (const Part& part : outcome.parts()) bytes += part.size();
+  return bytes;
 }
 
 std::vector<PartLot> LotsOf(const Plan& plan, std::span<const Receipt> receipts) {
   if (plan.has_opening()) return {};
-  const std::string folder = PartFolder(plan);
   std::vector<PartLot> lots;
   size_t parts = kPartsReadAtOnce;
   for (const Receipt& receipt : receipts) {
     Receipt own;
     *own.mutable_task() = receipt.task();
-    own.set_parts_checksum(receipt.parts_checksum());
     for (const Part& part : receipt.parts()) {
-      if (part.is_companion() || IsWithin(part.path(), folder)) own.add_parts()->set_path(part.path());
+      if (IsOwn(plan, part)) (*own.add_parts() = part).clear_stats();
     }
     if (own.parts().empty()) continue;
     if (parts >= kPartsReadAtOnce) {
@@ -134,18 +168,7 @@ std::vector<Task> TasksWithDamagedParts(Store& store, const PartLot& lot, Pool& 
   for (const Receipt& receipt : lot.receipts()) {
     for (const Part& part : receipt.parts()) parts.push_back(&part);
   }
-  std::vector<uint64_t> checksums(parts.size());
-  store_pool.ParallelFor(std::min(kPartsReadAtOnce, parts.size()), [&](size_t lane) {
-    for (size_t i = lane; i < parts.size(); i += kPartsReadAtOnce)
-      checksums[i] = StoredChecksum(store, lot.root(), *parts[i], witness);
-  });
-  std::vector<Task> tasks;
-  for (size_t next = 0; const Receipt& receipt : lot.receipts()) {
-    uint64_t sum = 0;
-    for (int part = 0; part < receipt.parts_size(); ++part) sum += checksums[next++];
-    if (sum != receipt.parts_checksum()) tasks.push_back(receipt.task());
-  }
-  return tasks;
+  return WritersOf(DamagedAmong(store, lot.root(), parts, store_pool, witness), lot.receipts());
 }
 
 }  // namespace nearjoin

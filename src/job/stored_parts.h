@@ -19,6 +19,9 @@ inline constexpr size_t kPartsReadAtOnce = 8;
 std::set<std::string> MissingParts(Store& store, const Plan& plan,
                                    const google::protobuf::RepeatedPtrField<Part>& parts);
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
+// Reads every byte of the job's own parts, and returns the paths of those that are missing or damaged.
+std::set<std::string> DamagedParts(Store& store, const Plan& plan, const Outcome& outcome, Pool& store_pool);
+uint64_t BytesOf(const Outcome& outcome);
 
 // All of the job's own parts, in lots that any node can check without the plan.
 std::vector<PartLot> LotsOf(const Plan& plan, std::span<const Receipt> receipts);

@@ -119,12 +119,7 @@ Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapsh
   return rows;
 }
 
-uint64_t ChecksumOfPart(const Part& part, uint32_t crc) { return Hash(part.path(), crc); }
-
-void WrittenPart::AddTo(Receipt& receipt) const {
-  *receipt.add_parts() = part;
-  receipt.set_parts_checksum(receipt.parts_checksum() + ChecksumOfPart(part, crc));
-}
+void WrittenPart::AddTo(Receipt& receipt) const { (*receipt.add_parts() = part).set_crc32(crc); }
 
 WrittenPart WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
                       const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring,

@@ -38,9 +38,6 @@ ReadingRoom RoomForReads(const Plan& plan);
 Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapshot& table,
                  const RowRange& range, Receipt& receipt);
 
-// `crc` is the Crc32 of all its bytes.
-uint64_t ChecksumOfPart(const Part& part, uint32_t crc);
-
 struct WrittenPart {
   Part part;
   uint32_t crc = 0;

@@ -49,6 +49,7 @@ class JobQueue {
 
   QueuedJob& Add(Plan plan);
   Future<> AwaitNotes(const std::string& job_id) { return notes_.AwaitNotes(job_id); }
+  NoteKeeper& notes() { return notes_; }
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
   // The store has only the run with this turn under the id, or none. The records of others have been cleaned
