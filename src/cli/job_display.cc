@@ -74,9 +74,16 @@ void DrawTimeline(const Report& report, Console& console) {
   }
 }
 
+// See CommittedStatus.
+bool HasLostReport(const JobStatus& status) {
+  return status.state() == JobStatus::COMMITTED && status.report().method().empty();
+}
+
 void Summarize(const JobStatus& status, Console& console) {
   const Report& report = status.report();
   const std::string version = report.has_version() ? std::format(" (version {})", report.version()) : "";
+  if (HasLostReport(status))
+    return console.Say("The job wrote {}{}, which no longer has its report.", status.out(), version);
   if (report.method() == "index") {
     console.Say("Indexed {} rows in {}.", FormatCount(report.base_rows()), FormatSeconds(report.seconds()));
   } else if (report.has_dropped_rows()) {
@@ -152,7 +159,7 @@ std::string DescribeJob(const JobStatus& status) {
   const char* late = status.late() ? ", late" : "";
   if (state == kOffered)
     return std::format("offered to Iceberg in {}{}", FormatSeconds(status.report().seconds()), late);
-  if (status.state() == JobStatus::COMMITTED)
+  if (status.state() == JobStatus::COMMITTED && !HasLostReport(status))
     return std::format("{} in {}{}", state, FormatSeconds(status.report().seconds()), late);
   if (status.has_failure()) return std::format("{}: {}", state, status.failure().message());
   if (HasEnded(status)) return state;
@@ -169,8 +176,14 @@ std::string DescribeJob(const JobStatus& status) {
 
 Json JobToJson(const JobStatus& status) {
   Json json = JsonOf(status);
-  json.update(JsonOf(status.report()));
-  json.update(JsonOf(status.report().counters()));
+  Json report = JsonOf(status.report());
+  report.update(JsonOf(status.report().counters()));
+  if (HasLostReport(status)) {
+    for (auto& [name, value] : report.items()) {
+      if (name != "version" && name != "partition" && name != "metric") value = nullptr;
+    }
+  }
+  json.update(report);
   json.erase("report");
   json.erase("counters");
   return json;

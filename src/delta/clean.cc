@@ -33,7 +33,7 @@ Kind KindOf(const ObjectInfo& file) {
   if (std::regex_match(name, data)) return Kind::kData;
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
   if (std::regex_match(name, companion)) return Kind::kCompanion;
-  if (IsOfDraft(file) || name == kRevivalMarker || name == kOrphanMarker ||
+  if (IsOfDraft(file) || name == kRevivalMarker || name == kOrphanMarker || name == kReserveName ||
       std::regex_match(name, earlier_note))
     return Kind::kMarker;
   return Kind::kForeign;

@@ -30,6 +30,9 @@ inline constexpr const char* kOrphanMarker = "_lost_its_marker";
 // Among a job's companions, until it has its marker: it tests the store's clock and its put-if-absent.
 inline constexpr const char* kProbeName = "_clock.probe";
 
+// Among a job's companions, during its commit: it holds the room that the last writes need.
+inline constexpr const char* kReserveName = "_reserve";
+
 // A table property: the CompanionFolder whose files with a leading underscore belong to this version.
 inline constexpr const char* kCompanionsProperty = "nearjoin.companions";
 

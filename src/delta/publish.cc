@@ -203,6 +203,7 @@ std::string NextEntry(const std::string& url, const State& state, const Json& lo
   if (HasZonelessTimestamp(publication.schema->fields())) protocol = WithFeature(protocol, "timestampNtz");
   if (HidesRows(publication) || publication.properties.contains(kDeletionVectorsProperty))
     protocol = WithFeature(protocol, "deletionVectors");
+  protocol = GuardingHiddenRows(std::move(protocol), HidesRows(publication));
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != logged_metadata) entry += FormatAction("metaData", metadata);
@@ -479,7 +480,7 @@ bool Publisher::Build() {
 }
 
 void Publisher::RequireWritableLog() const {
-  if (state_.version < 0) return;
+  if (state_.version < 0) return store_.StartUpload(LogFileUrl(url_, 0))->Check();
   if (const auto entry = GetListedEntry(store_, url_, state_.version))
     store_.PutIfAbsent(LogFileUrl(url_, state_.version), *entry);
 }

@@ -113,8 +113,9 @@ class Publisher {
   // same publication. Files that would not have the table's types are replaced by copies (delta/retyping.h).
   // Throws if it does not fit, or if a file to keep is gone. False if the log must be read again.
   bool Stage(const Publication& publication);
-  // Throws unless the log takes writes, as far as a refused put-if-absent tells.
+  // Throws unless the log takes writes, as far as a refused put-if-absent or a dropped upload tells.
   void RequireWritableLog() const;
+  uint64_t staged_bytes() const { return entry_.size(); }
   // Writes what was staged, and returns its version. Empty if the log must be read again to tell.
   std::optional<int64_t> Publish();
   // Writes an entry that changes no row, after which the job can never be published.

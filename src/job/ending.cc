@@ -1,12 +1,16 @@
 #include "job/ending.h"
 
 #include <format>
+#include <map>
+#include <numeric>
 
+#include "base/arithmetic.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/stored_parts.h"
 #include "job/verdicts.h"
 #include "plan/status.h"
 #include "store/url.h"
@@ -50,6 +54,20 @@ ending::Kind KindOf(const JobSpec& spec) {
   return spec.single_file() ? ending::Kind::kFile : ending::Kind::kTable;
 }
 
+std::string NameOfParts(const Outcome& outcome) {
+  std::string name;
+  for (const Part& part : outcome.parts()) name += std::format("{} {}\n", part.path(), part.crc32());
+  return name;
+}
+
+// One that was made from a history has only the report.
+bool HasItsParts(const Outcome& outcome) {
+  return WordOf(outcome) == Word::kCommit &&
+         outcome.status().report().result_rows() ==
+             std::accumulate(outcome.parts().begin(), outcome.parts().end(), uint64_t{0},
+                             [](uint64_t rows, const Part& part) { return rows + part.rows(); });
+}
+
 class Try {
  public:
   Try(Store& store, const Plan& plan, const CommitOptions& options, Pool& store_pool)
@@ -57,7 +75,9 @@ class Try {
 
   JobStatus Run(Outcome proposal) {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
-    outcome_ = std::move(proposal);
+    if (proposal.format_version() == 0 && !options_.doubts_parts && WordOf(proposal) == Word::kCommit)
+      is_sound_[NameOfParts(proposal)] = true;
+    outcome_ = proposal_ = Sealed(std::move(proposal));
     try {
       if (WordOf(outcome_) == Word::kCommit && !ledger_.ReadOutcome(*plan_)) {
         if (auto waiting = Rehearse()) return std::move(*waiting);
@@ -74,6 +94,7 @@ class Try {
     }
     if (read_.outcome != Word::kCommit) read_.history = Past::kNoAnswer;
     JobStatus status = Settle();
+    if (has_reserved_) ReleaseRoom();
     return HasEnded(status) && status.state() != JobStatus::FAILED ? status : UnlessOvertaken(status);
   }
 
@@ -97,12 +118,16 @@ class Try {
       if (read_.history == Past::kThisRun) return;
       if (!SeesOutput(*held_, *plan_)) throw UnseenOutputError(*plan_);
       reads_inputs = true;
-      outcome_ = Sealed(UnlessItErases(store_, *plan_, *output_, outcome_, pool_));
+      outcome_ = proposal_ = Sealed(UnlessItErases(store_, *plan_, *output_, outcome_, pool_));
       reads_inputs = false;
       while (WordOf(outcome_) == Word::kCommit && read_.history == Past::kNothing) {
-        if (Stage(outcome_)) return output_->RequireWritableHistory();
+        read_.parts = Stage(outcome_);
+        if (read_.parts != Parts::kUnchecked) break;
         ReadHistory();
       }
+      if (read_.parts != Parts::kFit) return;
+      output_->RequireWritableHistory();
+      ReserveRoom();
     });
     // That needs no outcome, and this one may lack the parts.
     if (!fault) return read_.history == Past::kThisRun ? std::optional(Settle()) : std::nullopt;
@@ -124,14 +149,34 @@ class Try {
     return std::nullopt;
   }
 
+  std::string ReserveUrl() const {
+    return std::format("{}/{}/{}", PartRoot(*plan_), CompanionFolder(*plan_), delta::kReserveName);
+  }
+
+  // A job that has proposed to commit frees nothing until it has ended, so a disk that fills must not stop
+  // it.
+  void ReserveRoom() {
+    constexpr uint64_t kCopies = 3;  // The verdict, an offer's notes, and the ending.
+    constexpr uint64_t kSlackBytes = kMiB / 16;
+    if (IsS3(target_)) return;
+    held_->PutUnsynced(ReserveUrl(),
+                       std::string(kCopies * staged_.size() + output_->BytesToPublish() + kSlackBytes, '\0'));
+    has_reserved_ = true;
+  }
+
+  void ReleaseRoom() const {
+    if (!IsS3(target_)) FaultOf([&] { held_->Delete(ReserveUrl()); }, /*gives_up=*/true);
+  }
+
   JobStatus Settle() {
     std::optional<JobStatus> status;
     const auto follow_rules = [&] {
       if (read_.history == Past::kNoAnswer) ReadHistory();
+      if (!has_reserved_) ReleaseRoom();  // An earlier try's.
       ReadVerdictAndMarker();
       while (!status) {
         RequireSamePath();
-        status = Make(ending::NextMove(read_));
+        status = Make(NextMove());
       }
     };
     const auto fault = FaultOf(follow_rules, /*gives_up=*/true);
@@ -139,11 +184,24 @@ class Try {
     fault_ = fault;
     if (read_.history == Past::kThisRun) return Unknown();
     read_.history = Past::kNoAnswer;
-    const Move move = ending::NextMove(read_);
+    const Move move = NextMove();
     // A witness only gives the output its time, so its ending is not unknown.
     if (fault->kind() == ErrorKind::kUnavailable && !options_.has_waited)
       return Waiting(outcome_.status(), *fault, move == Move::kUnknown);
     return Make(move).value();
+  }
+
+  // Without a cluster the records go with the output, or when a twin has ended the job. The plan goes first.
+  Move NextMove() {
+    if (ending::NextMove(read_) == Move::kEndByOutcome &&
+        plan_->state_url() == LocalStateUrl(plan_->spec())) {
+      const Ledger ledger(held_ ? *held_ : store_, plan_->state_url());
+      const auto stored = WordOf(ledger.ReadOutcome(*plan_)) == Word::kAbort
+                              ? ledger.ReadPlan(plan_->job_id())
+                              : std::nullopt;
+      read_.has_records = stored && JobRunOf(*stored) == JobRunOf(*plan_);
+    }
+    return ending::NextMove(read_);
   }
 
   // Empty if the rules have more to say.
@@ -152,10 +210,14 @@ class Try {
       case Move::kCheckParts:
         CheckParts();
         return std::nullopt;
+      case Move::kReadAgain:
+        read_.lacked_marker = true;
+        return ReadAgain();
       case Move::kCopyOutcome:
+      case Move::kRenewVerdict:
+        return WriteVerdict(read_.parts == Parts::kFit ? sound_ : outcome_);
       case Move::kWriteAbort:
-        WriteVerdict();
-        return std::nullopt;
+        return WriteVerdict(abort_.emplace(Abort()));
       case Move::kDeleteParts:
         output_->DeleteParts();
         output_->WriteVerdict(outcome_);
@@ -165,6 +227,7 @@ class Try {
       case Move::kPublish:
         if (!output_->Publish()) return ReadAgain();
         read_.history = Past::kThisRun;
+        verdict_ = sound_;  // Its report is that of these parts.
         return std::nullopt;
       case Move::kVoid:
         output_->Void(options_.now_us);
@@ -176,35 +239,31 @@ class Try {
       case Move::kEndSuperseded:
         return Superseded(verdict_.value().status());
       case Move::kEndVoided:
-        return Voided();
+        return Abort().status();
       case Move::kEndByVerdict:
         // The outcome knows the cause, which a withdrawn offer does not.
-        return (WordOf(outcome_) == Word::kAbort ? outcome_ : verdict_.value()).status();
+        return abort_.value_or(WordOf(outcome_) == Word::kAbort ? outcome_ : verdict_.value()).status();
       case Move::kEndByOutcome:
         return outcome_.status();
+      case Move::kRunAgain:
+        return StatusOf(*plan_);
       case Move::kUnknown:
         break;
     }
     return Unknown();
   }
 
-  void WriteVerdict() {
-    try {
-      if (read_.outcome == Word::kCommit && TakeWholePlan()) return void(ReadAgain());
-    } catch (const DamagedRecord& damage) {
-      NoteDamage(damage);  // Nothing could be published without the plan.
-    }
-    Outcome verdict = outcome_;
-    if (read_.outcome == Word::kCommit && read_.history == Past::kOnlyLaterTurns)
-      *(verdict = Outcome()).mutable_status() = Superseded(outcome_.status());
+  std::nullopt_t WriteVerdict(const Outcome& verdict) {
     const auto refusal = FaultOf([&] { output_->WriteVerdict(verdict); }, /*gives_up=*/true);
-    if (refusal && (read_.outcome != Word::kAbort || read_.kind == ending::Kind::kIceberg))
+    if (refusal && (read_.outcome != Word::kAbort || read_.kind == ending::Kind::kIceberg || verdict_))
       throw Error(*refusal);
+    read_.parts = Parts::kUnchecked;
     ReadVerdictAndMarker();  // It may have landed all the same, and so may another's.
     read_.refuses_verdict = refusal.has_value();
     if (!refusal && !verdict_ && read_.has_marker)
       throw Error(ErrorKind::kUnavailable,
                   std::format("the job's verdict was written, yet is not in {}", plan_->spec().out()));
+    return std::nullopt;
   }
 
   Error MovedError() const {
@@ -240,6 +299,8 @@ class Try {
     if (fault && read_.history != Past::kThisRun && read_.history != Past::kVoided) throw Error(*fault);
     read_.verdict = WordOf(verdict_);
     read_.has_marker = SeesOutput(*held_, *plan_);
+    read_.is_spent =
+        read_.verdict == Word::kCommit && read_.history == Past::kNothing && output_->IsVerdictSpent();
   }
 
   std::nullopt_t ReadAgain() {
@@ -251,28 +312,55 @@ class Try {
   // The plan at hand may be only the request, which does not say how to publish the job.
   bool TakeWholePlan() {
     if (whole_plan_ || (!plan_->has_opening() && !plan_->steps().empty())) return false;
-    whole_plan_ = plan_->has_opening() ? ledger_.ReadOpened(*plan_) : ledger_.ReadRevised(*plan_);
+    whole_plan_ = ledger_.ReadRevised(*plan_);
     if (!whole_plan_) return false;
     output_.reset();
     plan_ = &*whole_plan_;
     return true;
   }
 
-  // False if the history must be read again.
-  bool Stage(const Outcome& outcome) {
-    if (TakeWholePlan()) return false;
-    const std::string earlier = std::exchange(staged_, ToJson(outcome));
-    if (earlier.empty() || earlier == staged_) return output_->Stage(outcome, options_.now_us);
+  bool IsSound(const Outcome& outcome) {
+    const std::string name = NameOfParts(outcome);
+    if (!is_sound_.contains(name))
+      is_sound_.emplace(name, DamagedParts(*held_, *plan_, outcome, pool_).empty());
+    return is_sound_.at(name);
+  }
+
+  // What was `decided`, or the same rows in the parts that this try has come with.
+  std::optional<Outcome> FindSoundParts(const Outcome& decided) {
+    const bool has_others = HasItsParts(proposal_) && NameOfParts(proposal_) != NameOfParts(decided);
+    if (!has_others || !IsSound(proposal_)) return IsSound(decided) ? std::optional(decided) : std::nullopt;
+    Outcome others = proposal_;
+    if (const Report& report = decided.status().report(); report.has_empty_input())
+      others.mutable_status()->mutable_report()->set_empty_input(report.empty_input());
+    return others;
+  }
+
+  // Unchecked if the history must be read again. Throws why they are unfit.
+  Parts Stage(const Outcome& decided) {
+    if (TakeWholePlan()) return Parts::kUnchecked;
+    // A restore may have taken the real plan.
+    auto sound = plan_->has_opening() ? std::nullopt : FindSoundParts(decided);
+    if (!sound && WordOf(proposal_) == Word::kCommit) return Parts::kDamaged;
+    if (!sound && proposal_.status().has_failure()) throw ToError(proposal_.status().failure());
+    // A cancel comes too late for a job that can still make them, and only a log can void that.
+    if (!sound) throw read_.kind == ending::Kind::kTable ? WithdrawnError() : LostPartsError();
+    sound_ = std::move(*sound);
+    const std::string earlier = std::exchange(staged_, ToJson(sound_));
+    if (earlier.empty() || earlier == staged_)
+      return output_->Stage(sound_, options_.now_us) ? Parts::kFit : Parts::kUnchecked;
     output_.reset();
-    return false;
+    return Parts::kUnchecked;
   }
 
   void CheckParts() {
-    bool is_staged = false;
-    if (!options_.gives_up) fault_ = FaultOf([&] { is_staged = Stage(verdict_.value()); });
+    read_.parts = Parts::kUnfit;
+    if (options_.gives_up) return;
+    fault_ = FaultOf([&] { read_.parts = Stage(verdict_.value_or(outcome_)); });
     if (fault_ && options_.counts == Faults::kNone) throw Error(*fault_);
-    read_.parts = is_staged ? Parts::kFit : Parts::kLostOrUnfit;
-    if (!is_staged && !fault_ && !options_.gives_up) ReadAgain();
+    if (read_.parts == Parts::kUnchecked) return void(ReadAgain());
+    // Another try may have ended the job, and deleted them.
+    if (read_.parts != Parts::kFit) read_.has_marker = SeesOutput(*held_, *plan_);
   }
 
   std::optional<JobStatus> Committed() {
@@ -293,14 +381,26 @@ class Try {
     return status;
   }
 
-  JobStatus Voided() const {
-    if (!fault_ && WordOf(outcome_) == Word::kAbort) return outcome_.status();
-    const Error withdrawn(
-        ErrorKind::kInput,
-        std::format("the job was withdrawn from {}, since its files were deleted or no longer fit",
-                    plan_->spec().out()),
-        "run the job again");
-    return Failed(outcome_.status(), ToFailure(fault_.value_or(withdrawn))).status();
+  Error LostPartsError() const {
+    return {ErrorKind::kUnavailable,
+            std::format("the job has proposed to commit to {}, and has lost its files", plan_->spec().out())};
+  }
+
+  Error WithdrawnError() const {
+    return {ErrorKind::kInput,
+            std::format("the job was withdrawn from {}, since its files were lost or no longer fit",
+                        plan_->spec().out()),
+            "run the job again"};
+  }
+
+  // Of a run that does not commit, whatever was proposed.
+  Outcome Abort() const {
+    if (!fault_ && WordOf(outcome_) == Word::kAbort) return outcome_;
+    if (read_.history != Past::kOnlyLaterTurns)
+      return Failed(outcome_.status(), ToFailure(fault_.value_or(WithdrawnError())));
+    Outcome superseded;
+    *superseded.mutable_status() = Superseded(outcome_.status());
+    return superseded;
   }
 
   JobStatus Unknown() const {
@@ -315,15 +415,11 @@ class Try {
   // Another try may have ended the job and deleted its files, after which this one's own error would mislead.
   JobStatus UnlessOvertaken(JobStatus status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
-    const bool is_too_late = read_.history == Past::kLaterTurn;
-    // A run that is unknown may have been published in a file that was then moved away.
-    if (!HasEnded(status) && !(is_too_late && output_->ContinuesPinned())) return status;
-    if (!output_ || output_->KeepsRecords() || ledger_.ReadPlan(status.job_id())) return status;
-    // Its records have gone with its ending, so only the file still tells.
-    if (is_too_late) return Superseded(outcome_.status());
-    const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
-                          "see that process's result, or run the command again");
-    return Failed(status, ToFailure(overtaken)).status();
+    // If its records have gone with its ending, only the file still tells. One that was begun anew says
+    // nothing of another, in which the run may have been published.
+    const bool is_too_late = !HasEnded(status) && read_.history == Past::kLaterTurn &&
+                             output_->ContinuesPinned() && !output_->KeepsRecords();
+    return is_too_late && !ledger_.ReadPlan(status.job_id()) ? Superseded(outcome_.status()) : status;
   }
 
   Store& store_;
@@ -339,9 +435,14 @@ class Try {
   ending::Reading read_{
       .kind = KindOf(plan_->spec()), .outcome = Word::kNone, .is_witness = options_.is_witness};
   // What lies behind that.
+  Outcome proposal_;
   Outcome outcome_;
   std::optional<Outcome> verdict_;
-  std::string staged_;  // The outcome that the output was given.
+  std::map<std::string, bool> is_sound_;  // By NameOfParts.
+  Outcome sound_;                         // Whose parts are staged.
+  std::string staged_;                    // What the output was given.
+  std::optional<Outcome> abort_;          // This try has sent it as the verdict.
+  bool has_reserved_ = false;
   std::optional<Error> fault_;
 };
 

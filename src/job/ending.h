@@ -20,12 +20,17 @@ struct CommitOptions {
   // The faults that count, since no other coordinator is likely to do better.
   enum class Faults : uint8_t { kNone, kLastingOfOutput, kLasting } counts = Faults::kLasting;
   bool has_waited = false;  // For so long that a passing fault is no answer.
-  bool gives_up = false;    // Nobody will run the job again, so it is published only if it has been.
+  // A proposal that was never stored comes from a scheduler, which has read its parts back. That may be too
+  // long ago.
+  bool doubts_parts = false;
+  bool gives_up = false;  // Nobody will run the job again, so it is published only if it has been.
 };
 
 // Rehearses a proposal to commit, stores the outcome, and carries out the verdict. Returns the status to
 // store as the ending. Without one, it is RUNNING and has the cause as its `failure`. It also says whether
-// the `ending_is_unknown`. Throws if the records fail, or if a rehearsal meets a passing fault.
+// the `ending_is_unknown`. It is QUEUED if the job must run again first, to make its parts or its real plan,
+// which only a proposal to commit allows. Throws if the records fail, or if a rehearsal meets a passing
+// fault.
 JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
                  Pool& store_pool);
 

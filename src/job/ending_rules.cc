@@ -6,24 +6,32 @@ namespace {
 using enum Move;
 
 // Without the marker, the folder may be a successor that a late write has reached. An offer to commit is tied
-// to its table, and a table's "abort" confirms an outcome that says the same.
+// to its table, and "abort" confirms an outcome that says the same.
 bool VerdictCounts(const Reading& read) {
   if (read.has_marker) return true;
   if (read.kind == Kind::kIceberg && read.verdict == Word::kCommit) return true;
-  return read.kind != Kind::kFile && read.outcome == Word::kAbort;
+  return read.outcome == Word::kAbort;
 }
 
 Move WithoutOutput(const Reading& read) {
-  return read.outcome == Word::kAbort && read.is_witness ? kEndByOutcome : kUnknown;
+  if (read.outcome == Word::kAbort && read.is_witness && read.has_records) return kEndByOutcome;
+  // A marker goes after the commit, which may have come since the history was read.
+  return read.history != Past::kNoAnswer && !read.has_marker && !read.lacked_marker ? kReadAgain : kUnknown;
+}
+
+Move ByParts(const Reading& read, Move if_fit, Move if_unfit) {
+  if (read.parts == Parts::kUnchecked) return kCheckParts;
+  if (read.parts == Parts::kDamaged) return kRunAgain;
+  return read.parts == Parts::kFit ? if_fit : if_unfit;
 }
 
 Move UnderCommit(const Reading& read) {
   if (read.kind == Kind::kIceberg) return kEndOffered;
   if (read.history == Past::kLaterTurn) return kEndSuperseded;
   if (!read.has_marker || read.history == Past::kOnlyLaterTurns) return WithoutOutput(read);
-  if (read.parts == Parts::kUnchecked) return kCheckParts;
-  if (read.parts == Parts::kFit) return kPublish;
-  return read.kind == Kind::kTable ? kVoid : kUnknown;
+  if (read.is_spent) return ByParts(read, kRenewVerdict, kWriteAbort);
+  // Nothing recalls an upload that may be on its way.
+  return ByParts(read, kPublish, read.kind == Kind::kTable ? kVoid : kUnknown);
 }
 
 }  // namespace
@@ -38,13 +46,18 @@ Move NextMove(const Reading& read) {
   if (read.refuses_verdict)
     return read.outcome == Word::kAbort && read.kind != Kind::kIceberg ? kDeleteParts : WithoutOutput(read);
   // The run has never been published, and a full footer could not show that later.
-  return read.outcome == Word::kDamaged || read.history == Past::kOnlyLaterTurns ? kWriteAbort : kCopyOutcome;
+  if (read.outcome == Word::kDamaged || read.history == Past::kOnlyLaterTurns) return kWriteAbort;
+  if (read.outcome == Word::kAbort || read.history == Past::kLaterTurn) return kCopyOutcome;
+  // A late "abort" could reach a table's successor, and a void entry cannot.
+  return ByParts(read, kCopyOutcome, read.kind == Kind::kTable ? kCopyOutcome : kWriteAbort);
 }
 
 Proofs ProofsFor(const Evidence& seen) {
   const bool has_ended = seen.ending != Told::kNothing;
-  if (seen.kind == Kind::kFile)
-    return {.parts_go = has_ended, .marker_goes = has_ended, .verdict_goes = has_ended};
+  if (seen.kind == Kind::kFile) {
+    const bool is_needed = seen.keeps_proof && seen.ending == Told::kUncommitted;
+    return {.parts_go = has_ended, .marker_goes = has_ended, .verdict_goes = has_ended && !is_needed};
+  }
   if (seen.history == Past::kThisRun) return {.unneeded_parts_go = true, .marker_goes = has_ended};
   if (seen.history == Past::kVoided) return {.parts_go = true, .marker_goes = has_ended};
   if (seen.verdict == Word::kNone) {

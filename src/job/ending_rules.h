@@ -6,10 +6,16 @@
 // history is its log or its footer.
 //
 // A run is undecided until it has a verdict. After "abort" it never changes a row. After "commit" it is
-// published, unless a later turn or a void entry reaches the history first. These invariants hold:
+// published, unless a later turn reaches the history first, or it is withdrawn since its parts do not fit. A
+// table withdraws it by a void entry. A file has no log for that, so its verdict names the one version that
+// the run may replace. Once that has gone the verdict is spent, and a next one renews it or aborts.
+//
+// These invariants hold:
 //
 // - A verdict is written only beside the marker, or for a run that has ended uncommitted. It never changes.
 // - A run is published only under the verdict "commit", beside its marker, and on the version that was read.
+// - Whoever offers or publishes parts has read them back. Any sound parts of a run have the same rows, so
+//   damaged ones are made again.
 // - An ending is stored only on proof, before anyone hears it. Without proof the answer is "unknown".
 // - A file is deleted only on proof that no version needs it, and that none ever will. Only where the output
 //   takes no verdict is an outcome or an ending that aborts enough for the parts.
@@ -37,7 +43,12 @@ enum class Past : uint8_t {
   kNoAnswer,
 };
 
-enum class Parts : uint8_t { kUnchecked, kFit, kLostOrUnfit };
+enum class Parts : uint8_t {
+  kUnchecked,
+  kFit,      // This process has read them back, and they fit the history.
+  kDamaged,  // Or missing, and the job can make them again.
+  kUnfit,    // Or it cannot.
+};
 
 // The outcome is stored first. Then the history, the verdict and the marker are read, in that order and in
 // one folder.
@@ -46,17 +57,22 @@ struct Reading {
   Word outcome = Word::kAbort;
   // This process began before the job had records. A restore stops every node, so none has lost an outcome.
   bool is_witness = false;
+  bool has_records = true;  // Its plan still lies beside that outcome, so no other process has forgotten one.
   Past history = Past::kNoAnswer;
   Word verdict = Word::kNone;
+  bool is_spent = false;  // That verdict let the run replace an earlier version of the file than this.
   bool has_marker = false;
-  Parts parts = Parts::kUnchecked;  // The verdict's, against that history.
-  bool refuses_verdict = false;     // The last try at writing it has failed, as on a full disk.
+  bool lacked_marker = false;  // Already before that history was read.
+  Parts parts = Parts::kUnchecked;
+  bool refuses_verdict = false;  // The last try at writing it has failed, as on a full disk.
 };
 
 enum class Move : uint8_t {
   kCheckParts,
+  kReadAgain,
   // After each of these writes, the try reads again.
   kCopyOutcome,
+  kRenewVerdict,
   kWriteAbort,
   kDeleteParts,
   kPublish,
@@ -68,7 +84,8 @@ enum class Move : uint8_t {
   kEndVoided,
   kEndByVerdict,
   kEndByOutcome,
-  // The run has no ending yet, and is tried again later.
+  // The run has no ending yet. It goes back to the workers, or is tried again later.
+  kRunAgain,
   kUnknown,
 };
 
@@ -84,6 +101,8 @@ struct Evidence {
   Past history = Past::kNoAnswer;
   Word verdict = Word::kNone;
   bool refuses_writes = false;  // As a full disk does, which needs the room all the more.
+  // A file's verdict then outlasts a run that did not commit, since a restore may take the run's ending.
+  bool keeps_proof = false;
 };
 
 struct Proofs {

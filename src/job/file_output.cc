@@ -3,8 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <arrow/util/key_value_metadata.h>
-#include <google/protobuf/util/json_util.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
@@ -12,7 +12,6 @@
 #include <format>
 
 #include "base/arithmetic.h"
-#include "base/hash.h"
 #include "job/admission.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
@@ -26,6 +25,7 @@
 #include "plan/status.h"
 #include "store/access.h"
 #include "store/arrow_file.h"
+#include "store/file_store.h"
 #include "store/parquet/footer.h"
 #include "store/url.h"
 #include "table/parquet/parquet_writer.h"
@@ -37,25 +37,56 @@ namespace {
 constexpr const char* kJobsKey = "nearjoinJobs";
 constexpr const char* kDigestsKey = "nearjoinOptionDigests";
 constexpr const char* kReportKey = "nearjoinReport";
-// A job that is tried again finds itself there, although others have written the file since.
+// A job that is tried again finds itself there, although others have written the file since. Of earlier ones
+// than these, only those stay that have an id.
 constexpr size_t kJobsKept = 100;
+constexpr uint32_t kFirstToKeepIds = 10;      // A generation.
+constexpr std::string_view kOfCluster = "+";  // After a digest.
 
-struct Footer {
-  std::vector<std::string> jobs;     // Each is SUBMITTED:RUN, and the first wrote this file.
-  std::vector<std::string> digests;  // Of their options. Those of an earlier release's jobs may be missing.
-  std::string report;                // Of the first.
-  int64_t submitted_us = 0;          // Likewise.
+struct Writer {
+  int64_t turn = 0;
+  std::string run;
+  std::string digest;  // Of its options. An earlier release may have dropped it.
+  bool has_cluster = false;
+
+  std::string job_id() const { return JobOfJobRun(run); }
 };
 
-int64_t TurnOf(const std::string& tag) {
-  int64_t turn = 0;
-  return absl::SimpleAtoi(tag.substr(0, tag.find(':')), &turn) ? turn : 0;
+struct Footer {
+  std::vector<Writer> jobs;  // The first wrote this file.
+  std::string report;        // Of the first.
+  int64_t submitted_us = 0;  // Likewise.
+};
+
+std::vector<Writer> ParseWriters(const std::string& tags, const std::string& digests) {
+  std::vector<Writer> writers;
+  for (const std::string_view tag : absl::StrSplit(tags, ' ')) {
+    Writer& writer = writers.emplace_back();
+    if (!absl::SimpleAtoi(tag.substr(0, tag.find(':')), &writer.turn)) writer.turn = 0;
+    writer.run = tag.substr(tag.find(':') + 1);
+  }
+  for (auto writer = writers.begin(); std::string_view digest : absl::StrSplit(digests, ' ')) {
+    if (writer == writers.end()) break;
+    writer->has_cluster = absl::ConsumeSuffix(&digest, kOfCluster);
+    writer++->digest = digest;
+  }
+  return writers;
 }
 
-// The file may have been moved, or be named in another way.
-std::string DigestOf(JobSpec options) {
-  options.clear_out();
-  return std::format("{:016x}", Hash(EssenceOf(options)));
+void NoteWriters(const Writer& own, const std::vector<Writer>& earlier,
+                 std::map<std::string, std::string>& notes) {
+  std::vector<std::string> tags;
+  std::vector<std::string> digests;
+  const auto add = [&](const Writer& writer) {
+    tags.push_back(std::format("{}:{}", writer.turn, writer.run));
+    digests.push_back(std::format("{}{}", writer.digest, writer.has_cluster ? kOfCluster : ""));
+  };
+  add(own);
+  for (const Writer& writer : earlier) {
+    if (tags.size() < kJobsKept || writer.job_id() != writer.run) add(writer);
+  }
+  notes[kJobsKey] = absl::StrJoin(tags, " ");
+  notes[kDigestsKey] = absl::StrJoin(digests, " ");
 }
 
 class FileOutput : public Output {
@@ -100,20 +131,21 @@ class FileOutput : public Output {
 
   std::optional<JobStatus> FindPublished() const override {
     const Footer footer = ReadFooter();
-    const auto own = std::ranges::find(footer.jobs, Tag());
-    return own == footer.jobs.end() ? std::nullopt
-                                    : std::optional(EndingOf(footer, own - footer.jobs.begin()));
+    const auto own = FindOwn(footer);
+    return own == footer.jobs.end() ? std::nullopt : std::optional(EndingOf(footer, *own));
   }
 
   std::optional<JobStatus> FindEarlierRun() const override {
-    if (KeepsRecords()) return std::nullopt;
     const Footer footer = ReadFooter();
-    for (size_t job = 0; job < footer.jobs.size(); ++job) {
-      if (JobOf(footer.jobs[job]) != plan_.job_id()) continue;
-      if (job < footer.digests.size() && footer.digests[job] != DigestOf(plan_.spec()))
-        throw UsedIdError(plan_.job_id());
-      return EndingOf(footer, job);
+    const std::string digest = DigestOf(plan_.spec());
+    std::optional<Error> refusal;
+    for (const Writer& writer : footer.jobs) {
+      if (writer.job_id() != plan_.job_id()) continue;
+      if (writer.digest == digest) return EndingOf(footer, writer);
+      if (!KeepsRecords()) refusal = UsedIdError(plan_.job_id());
+      if (writer.digest.empty()) refusal = LostOptionsError(plan_);
     }
+    if (refusal) throw Error(*refusal);
     return std::nullopt;
   }
 
@@ -126,34 +158,50 @@ class FileOutput : public Output {
     read_ = FooterOf(object);
     const std::string version = object.value_or(ObjectInfo()).version;
     if (std::exchange(read_version_, version) != version) upload_.reset();
-    if (std::ranges::count(read_.jobs, Tag()) > 0) {
+    if (FindOwn(read_) != read_.jobs.end()) {
       SyncFile();
       return ending::Past::kThisRun;
     }
     if (NamesOtherRun(read_)) return ending::Past::kLaterTurn;
     if (read_.submitted_us <= plan_.submitted_us() || read_.submitted_us == plan_.turn_version())
       return ending::Past::kNothing;
+    const bool is_kept = IsNamed(plan_) && plan_.format_version() >= kFirstToKeepIds;
     const bool may_have_forgotten =
-        read_.jobs.size() >= kJobsKept && TurnOf(read_.jobs.back()) >= plan_.submitted_us();
+        !is_kept && read_.jobs.size() >= kJobsKept && read_.jobs[kJobsKept - 1].turn >= plan_.submitted_us();
     return may_have_forgotten ? ending::Past::kOnlyLaterTurns : ending::Past::kLaterTurn;
   }
 
   bool ContinuesPinned() const override {
-    return std::ranges::count(read_.jobs, plan_.pinned_version(), TurnOf) > 0;
+    return std::ranges::count(read_.jobs, plan_.pinned_version(), &Writer::turn) > 0;
   }
 
   std::optional<Outcome> ReadVerdict() const override {
-    const auto verdict = nearjoin::ReadVerdict(store_, plan_);
-    return verdict ? std::optional(verdict->outcome()) : std::nullopt;
+    verdicts_ = ReadVerdicts(store_, plan_);
+    return verdicts_.empty() ? std::nullopt : std::optional(verdicts_.back().outcome());
   }
 
-  void WriteVerdict(const Outcome& outcome) const override { nearjoin::WriteVerdict(store_, plan_, outcome); }
+  // The footer that was read lacks the run. It shows that the verdict's version has gone only if it is still
+  // the file's. An earlier release named no version, and its nodes have stopped.
+  bool IsVerdictSpent() const override {
+    if (MayReplace()) return false;
+    if (store_.Stat(url_).value_or(ObjectInfo()).version == read_version_) return true;
+    throw Error(ErrorKind::kUnavailable, std::format("{} was replaced while it was read", url_));
+  }
+
+  void WriteVerdict(const Outcome& outcome) const override {
+    nearjoin::WriteVerdict(store_, plan_, outcome, verdicts_.size(), read_version_);
+  }
 
   bool Stage(const Outcome& outcome, int64_t /*now_us*/) override {
     return upload_ || Assemble(outcome, /*is_repeat=*/false);
   }
 
+  void RequireWritableHistory() const override {
+    if (!upload_) store_.StartUpload(url_)->Check();
+  }
+
   bool Publish() override {
+    Require(MayReplace(), "a verdict for the version that is replaced");
     std::exchange(upload_, nullptr)->Finish();
     return true;
   }
@@ -161,8 +209,12 @@ class FileOutput : public Output {
   void DeleteParts() const override { store_.DeleteFolder(PartRoot(plan_) + "/" + PartFolder(plan_)); }
 
   void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
-    if (!ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told}).parts_go) return;
+    // Without a cluster, the records that a restore could take lie in this folder too.
+    const ending::Proofs proofs =
+        ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told, .keeps_proof = KeepsRecords()});
+    if (!proofs.parts_go) return;
     store_.Delete(JobMarkerUrl(plan_));
+    if (!proofs.verdict_goes && store_.Stat(VerdictUrl(plan_))) return DeleteParts();
     store_.Delete(VerdictUrl(plan_));
     store_.DeleteFolder(PartRoot(plan_));
     const std::string& shared = plan_.side_folder();
@@ -174,27 +226,30 @@ class FileOutput : public Output {
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:
-  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), JobRunOf(plan_)); }
+  std::vector<Writer>::const_iterator FindOwn(const Footer& footer) const {
+    return std::ranges::find_if(footer.jobs, [&, run = JobRunOf(plan_)](const Writer& writer) {
+      return writer.turn == plan_.submitted_us() && writer.run == run;
+    });
+  }
 
-  static std::string RunOf(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
-  static std::string JobOf(const std::string& tag) { return JobOfJobRun(RunOf(tag)); }
-
+  // A cluster's job has other records, so it is a job of its own whatever its id.
   bool NamesOtherRun(const Footer& footer) const {
-    return !KeepsRecords() && std::ranges::count(footer.jobs, plan_.job_id(), JobOf) > 0 &&
-           std::ranges::count(footer.jobs, JobRunOf(plan_), RunOf) == 0;
+    const auto holds_id = [&](const Writer& writer) {
+      return !writer.has_cluster && writer.job_id() == plan_.job_id();
+    };
+    return !KeepsRecords() && std::ranges::any_of(footer.jobs, holds_id) &&
+           std::ranges::count(footer.jobs, JobRunOf(plan_), &Writer::run) == 0;
+  }
+
+  bool MayReplace() const {
+    return verdicts_.back().has_replaces() && verdicts_.back().replaces() == read_version_;
   }
 
   // Only the first job's report is left.
-  JobStatus EndingOf(const Footer& footer, size_t job) const {
+  JobStatus EndingOf(const Footer& footer, const Writer& writer) const {
     SyncFile();
-    JobStatus status = StatusOf(plan_);
-    status.set_run_id(RunOf(footer.jobs[job]));
-    status.set_submitted_us(TurnOf(footer.jobs[job]));
-    status.set_state(JobStatus::COMMITTED);
-    status.set_progress(1);
-    if (auto report = ParseReport(footer.report); report && job == 0)
-      *status.mutable_report() = std::move(*report);
-    return status;
+    return CommittedStatus(plan_, writer.run, writer.turn,
+                           &writer == &footer.jobs.front() ? ParseReport(footer.report) : std::nullopt);
   }
 
   // An upload fails if another comes first. So it replaces the version that was read, if that is still there
@@ -205,16 +260,11 @@ class FileOutput : public Output {
     const Report& report = outcome.status().report();
     if (report.has_empty_input() && HasRows()) throw EmptyInputError(plan_, report);
 
-    const auto before = [](std::string own, std::vector<std::string> others) {
-      others.insert(others.begin(), std::move(own));
-      others.resize(std::min(others.size(), kJobsKept));
-      return absl::StrJoin(others, " ");
-    };
     std::vector<std::string> parts;
     for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
     auto notes = NotesOf(plan_);
-    notes[kJobsKey] = before(Tag(), read_.jobs);
-    notes[kDigestsKey] = before(DigestOf(plan_.spec()), read_.digests);
+    NoteWriters({plan_.submitted_us(), JobRunOf(plan_), DigestOf(plan_.spec()), KeepsRecords()}, read_.jobs,
+                notes);
     notes[kReportKey] = ToJson(report);
     uint64_t bytes = BytesOf(outcome);
     for (const auto& [key, note] : notes) bytes += note.size();
@@ -287,27 +337,18 @@ class FileOutput : public Output {
     // Earlier releases left no such notes, but a cluster's records have their claims.
     if (!notes || !notes->Contains(kJobsKey))
       return {.submitted_us = notes && KeepsRecords() ? ledger_.LatestClaim(plan_.spec().out()) : 0};
-    Footer footer{.jobs = absl::StrSplit(*notes->Get(kJobsKey), ' '),
+    const std::string digests = notes->Contains(kDigestsKey)
+                                    ? *notes->Get(kDigestsKey)
+                                    : DigestOfNote(notes->Get(kOptionsNote).ValueOr(""));
+    Footer footer{.jobs = ParseWriters(*notes->Get(kJobsKey), digests),
                   .report = notes->Get(kReportKey).ValueOr("")};
-    footer.submitted_us = TurnOf(footer.jobs.front());
-    if (notes->Contains(kDigestsKey)) {
-      footer.digests = absl::StrSplit(*notes->Get(kDigestsKey), ' ');
-    } else if (JobSpec options;
-               notes->Contains(kOptionsNote) &&
-               google::protobuf::util::JsonStringToMessage(*notes->Get(kOptionsNote), &options).ok()) {
-      footer.digests = {DigestOf(options)};
-    }
+    footer.submitted_us = footer.jobs.front().turn;
     return footer.submitted_us == 0 ? Footer() : footer;
   }
 
-  // The file's writer may have died before its new name was durable. Any write beside it ensures that.
+  // The file's writer may have died before its new name was durable.
   void SyncFile() const {
-    if (IsS3(url_)) return;
-    JobSpec target = plan_.spec();
-    target.set_out(FileBehindLinks(url_));
-    const std::string beside = LocalStateUrl(target) + ".sync";
-    store_.Put(beside, "");
-    store_.Delete(beside);
+    if (!IsS3(url_)) SyncNameOf(FileBehindLinks(url_));
   }
 
   Store& store_;
@@ -318,6 +359,7 @@ class FileOutput : public Output {
   Footer pinned_;
   Footer read_;
   std::string read_version_;
+  mutable std::vector<Verdict> verdicts_;  // As last read.
   std::unique_ptr<Upload> upload_;
 };
 

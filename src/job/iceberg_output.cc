@@ -29,6 +29,7 @@ class IcebergOutput : public Output {
 
   // A proposal supersedes no job, since it may never be committed.
   Pinned Pin() override {
+    RequireEncryption(plan_.spec().iceberg());
     const std::vector<ObjectInfo> proposals = store_.List(ProposalsFolder(plan_));
     Pinned pinned{.offered_turns = std::vector<int64_t>(proposals.size())};
     pool_.ParallelFor(proposals.size(), [&](size_t job) {
@@ -65,6 +66,7 @@ class IcebergOutput : public Output {
     proposal.set_format_version(FormatVersionOf(proposal));
     proposal.set_turn(plan_.submitted_us());
     if (WordOf(outcome) == ending::Word::kCommit) {
+      RequireEncryption(plan_.spec().iceberg());
       *proposal.mutable_status() = outcome.status();
       for (const Part& part : outcome.parts()) (*proposal.add_parts() = part).clear_crc32();
       proposal.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));

@@ -268,12 +268,6 @@ std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
   return latest;
 }
 
-Plan Ledger::ReadOpened(const Plan& opening) const {
-  auto latest = ReadRevised(opening);
-  if (!latest || latest->has_opening()) throw NoPlanError(state_url_);
-  return std::move(*latest);
-}
-
 Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const {
   auto plan = Read<Plan>(job_id, kPlanName);
   if (plan && plan->run_id() != run_id) plan = Read<Plan>(job_id, OpenedName(run_id).c_str());

@@ -51,8 +51,6 @@ class Ledger {
   // it up or been deposed. So the current plan is that of the latest progress, and only without any the last
   // stored.
   std::optional<Plan> ReadRevised(const Plan& plan) const;
-  // The current plan of an opening that is known to have run. Throws kInput if there is no real plan.
-  Plan ReadOpened(const Plan& opening) const;
   // For a worker. Throws kInput if there is no such run.
   Plan ReadRun(const std::string& job_id, const std::string& run_id) const;
   // Throws the same unless the job is there, which takes no reading of its plan.

@@ -44,9 +44,10 @@ class Output {
   virtual bool HasRows() const = 0;
   // The job's ending, if the output itself proves that the job was published there.
   virtual std::optional<JobStatus> FindPublished() const = 0;
-  // The run with this plan's id, if only the output remembers it. Throws kUsage if it had other options.
+  // The run with this plan's id and options, if the output's history has it. Throws kUsage if a run with that
+  // id may have been this job and its options are lost, or if it holds the id with other options.
   virtual std::optional<JobStatus> FindEarlierRun() const { return std::nullopt; }
-  // Whether that is another run, so that this one must never be published.
+  // Whether the history holds the id for another run, so that this one must never be published.
   virtual bool HasOtherRun() const { return false; }
 
   // The steps of one try at ending the job, as in job/ending_rules.h. Each is safe to repeat and to race.
@@ -55,11 +56,15 @@ class Output {
   // Whether that is a file's footer, and names the job whose result the run pinned.
   virtual bool ContinuesPinned() const { return false; }
   virtual std::optional<Outcome> ReadVerdict() const = 0;
+  // After both reads, if the verdict is to commit and the history has neither the run nor a later turn.
+  virtual bool IsVerdictSpent() const { return false; }
   virtual void WriteVerdict(const Outcome& outcome) const = 0;
   // Does all but the last write, on the history that was read. Every call must give the same outcome. Throws
   // if its parts are lost or do not fit. False if the history must be read again.
   virtual bool Stage(const Outcome& /*outcome*/, int64_t /*now_us*/) { return true; }
   virtual void RequireWritableHistory() const {}
+  // What Publish has yet to find room for.
+  virtual uint64_t BytesToPublish() const { return 0; }
   // Shows what was staged to readers. False if the history must be read again to tell.
   virtual bool Publish() { return false; }
   virtual void Void(int64_t /*now_us*/) {}
@@ -79,6 +84,15 @@ class Output {
 std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& store_pool);
+
+// Stands for a job's options, wherever its output has been moved and however that is named.
+std::string DigestOf(JobSpec options);
+// The same of the options that an output has noted. Empty if they cannot be read.
+std::string DigestOfNote(const std::string& json);
+// Of a run that the history has. If its report is gone, the status has none but what the plan's options say.
+JobStatus CommittedStatus(const Plan& plan, const std::string& run, int64_t turn,
+                          std::optional<Report> report);
+Error LostOptionsError(const Plan& plan);
 
 // How a clean-up may write the verdict that a deletion needs.
 enum class Writing : uint8_t { kReal, kPretended, kBarred };

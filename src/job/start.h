@@ -11,6 +11,7 @@ namespace nearjoin {
 struct Saved {
   std::shared_ptr<const Plan> plan;  // The latest.
   bool sees_output = true;
+  bool has_other_output = false;   // It does not, and the path shows what another job has written.
   std::optional<Outcome> outcome;  // Set if the job must end without running.
   Progress progress;
   std::optional<Error> misfit;  // Why the plan still has no steps.
@@ -21,8 +22,8 @@ struct Saved {
 JobStatus QueuedStatusOf(const Plan& plan);
 
 // It plans the job again if its output's types have changed, or if it has done no work and gets other
-// `workers`.
+// `workers`. A job that `runs_again` does so although it has proposed to commit.
 Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan, bool is_just_opened,
-                const std::optional<Workforce>& workers);
+                const std::optional<Workforce>& workers, bool runs_again = false);
 
 }  // namespace nearjoin

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kPieceBytes = 2 * kMiB;
 constexpr int kTriesOfARead = 8;
+constexpr uint32_t kFirstWithSeals = 7;  // The parts of earlier generations have no checksums at all.
 
 // S3 has repeated the call already, and a silent share would be waited for again.
 bool FailsAtOnce(Store& store, const std::string& url) { return !IsS3(url) && store.UnansweredUrl().empty(); }
@@ -130,7 +131,8 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
 std::set<std::string> DamagedParts(Store& store, const Plan& plan, const Outcome& outcome, Pool& store_pool) {
   std::vector<const Part*> parts;
   for (const Part& part : outcome.parts()) {
-    if (IsOwn(plan, part)) parts.push_back(&part);
+    if (IsOwn(plan, part) && (part.has_crc32() || plan.format_version() >= kFirstWithSeals))
+      parts.push_back(&part);
   }
   return DamagedAmong(store, PartRoot(plan), parts, store_pool, /*witness=*/"");
 }

@@ -8,6 +8,7 @@
 #include "delta/clean.h"
 #include "delta/columns.h"
 #include "delta/deletion_vector.h"
+#include "delta/ownership.h"
 #include "delta/publish.h"
 #include "delta/replay.h"
 #include "delta/schema.h"
@@ -16,6 +17,7 @@
 #include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_notes.h"
+#include "job/ledger.h"
 #include "job/output.h"
 #include "job/stored_parts.h"
 #include "job/verdicts.h"
@@ -62,6 +64,11 @@ class TableOutput : public Output {
 
   Pinned Pin() override {
     pinned_ = delta::PinOutput(store_, url_, &pool_);
+    if (const auto run = pinned_.version < 0 ? FindRunWithoutLog() : std::nullopt) {
+      // A first commit since the look at the log has lost nothing.
+      pinned_ = delta::PinOutput(store_, url_, &pool_);
+      if (pinned_.version < 0) throw MissingLogError(*run);
+    }
     RequireSameKind(pinned_);
     return {.version = pinned_.version,
             .latest_submitted_us = pinned_.submitted_us[plan_.spec().partition().value()]};
@@ -92,12 +99,30 @@ class TableOutput : public Output {
   std::optional<JobStatus> FindPublished() const override {
     const auto version = delta::FindPublished(store_, url_, IdentityOf(plan_));
     if (!version) return std::nullopt;
-    JobStatus status = StatusOf(plan_);
-    if (auto report = ReportAt(*version)) *status.mutable_report() = std::move(*report);
-    status.set_state(JobStatus::COMMITTED);
-    status.set_progress(1);
-    status.mutable_report()->set_version(*version);
-    return status;
+    return EndingOf({JobRunOf(plan_), plan_.submitted_us(), *version});
+  }
+
+  // A run with other options is another job, whose records held the id while they lasted.
+  std::optional<JobStatus> FindEarlierRun() const override {
+    const std::vector<delta::JobTag> tags = delta::Parsing(url_, [&] {
+      return JobTags(
+          delta::Replay(store_, url_, delta::Detail::kMetadata, {}, &pool_).value_or(delta::State()));
+    });
+    bool has_lost_options = false;
+    for (const delta::JobTag& tag : tags | std::views::reverse) {
+      if (JobOfJobRun(tag.job_id) != plan_.job_id() ||
+          tag.partition_value != plan_.spec().partition().value())
+        continue;
+      const std::string digest = DigestOfNote(NoteAt(store_, url_, tag.version, kOptionsNote).dump());
+      has_lost_options |= digest.empty();
+      if (digest != DigestOf(plan_.spec())) continue;
+      // Until it has ended, its entry may not be durable.
+      if (delta::HasMarker(store_, url_, tag.job_id))
+        delta::FindPublished(store_, url_, {.job_id = tag.job_id});
+      return EndingOf(tag);
+    }
+    if (has_lost_options) throw LostOptionsError(plan_);
+    return std::nullopt;
   }
 
   ending::Past ReadHistory() override {
@@ -122,6 +147,7 @@ class TableOutput : public Output {
   }
 
   void RequireWritableHistory() const override { publisher_.RequireWritableLog(); }
+  uint64_t BytesToPublish() const override { return publisher_.staged_bytes(); }
   bool Publish() override { return (version_ = publisher_.Publish()).has_value(); }
   void Void(int64_t now_us) override { publisher_.Void(now_us / 1000); }
   std::optional<int64_t> PublishedVersion() const override { return version_; }
@@ -178,6 +204,48 @@ class TableOutput : public Output {
     publication.read_back = [this](const ObjectInfo& copy) { return RowsIfSound(store_, copy); };
     publication.before_replacing = [this](const delta::PinnedOutput& table) { RequireSameKind(table); };
     return publication;
+  }
+
+  JobStatus EndingOf(const delta::JobTag& tag) const {
+    JobStatus status = CommittedStatus(plan_, tag.job_id, tag.submitted_us, ReportAt(tag.version));
+    status.mutable_report()->set_version(tag.version);
+    return status;
+  }
+
+  // One with files here and no other trace, as in the middle of a restore, which brings the log before those.
+  std::optional<std::string> FindRunWithoutLog() const {
+    for (const std::string& run : store_.ListNames(std::format("{}/{}", url_, delta::kDataRoot))) {
+      if (!IsAccountedFor(run) && !store_.List(std::format("{}/{}", url_, delta::DataFolder(run))).empty())
+        return run;
+    }
+    return std::nullopt;
+  }
+
+  // A marker goes last. If the table was dropped under a job, only its note or its records tell.
+  bool IsAccountedFor(const std::string& run_id) const {
+    const auto is_sign = [](const ObjectInfo& file) {
+      return delta::IsJobMarker(file) || file.url.ends_with(delta::kOrphanMarker);
+    };
+    if (std::ranges::any_of(store_.List(std::format("{}/{}", url_, delta::CompanionFolder(run_id))), is_sign))
+      return true;
+    Plan run = plan_;
+    run.set_job_id(JobOfJobRun(run_id));
+    run.set_run_id(run_id);
+    if (store_.Stat(VerdictUrl(run))) return true;
+    return std::ranges::any_of(std::set{plan_.state_url(), LocalStateUrl(plan_.spec())},
+                               [&](const auto& url) {
+                                 const Ledger ledger(store_, url);
+                                 if (const auto outcome = ledger.ReadOutcome(run))
+                                   return WordOf(outcome) == ending::Word::kAbort;
+                                 const auto stored = ledger.ReadPlan(run.job_id());
+                                 return stored && JobRunOf(*stored) == run_id;
+                               });
+  }
+
+  Error MissingLogError(const std::string& run) const {
+    return {ErrorKind::kUsage,
+            std::format("{} holds the files of job {}, but no log", url_, JobOfJobRun(run)),
+            "if the table is being restored, wait until that is done; otherwise delete the whole folder"};
   }
 
   Error VacuumedError(const std::string& path) const {

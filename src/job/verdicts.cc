@@ -12,19 +12,31 @@ using ending::Past;
 using ending::Told;
 using ending::Word;
 
-std::string VerdictUrl(const Plan& plan) {
-  if (plan.spec().single_file())
-    return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kVerdictName);
-  return std::format("{}/{}/{}.json", plan.spec().out(), delta::kVerdictFolder, JobRunOf(plan));
+std::string VerdictUrl(const Plan& plan, size_t earlier) {
+  if (!plan.spec().single_file())
+    return std::format("{}/{}/{}.json", plan.spec().out(), delta::kVerdictFolder, JobRunOf(plan));
+  const std::string first = std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kVerdictName);
+  return earlier == 0 ? first : std::format("{}.{}", first, earlier + 1);
+}
+
+std::vector<Verdict> ReadVerdicts(Store& store, const Plan& plan) {
+  std::vector<Verdict> verdicts;
+  for (Verdict next; ReadRecord(store, VerdictUrl(plan, verdicts.size()), next); next.Clear()) {
+    verdicts.push_back(next);
+    if (!plan.spec().single_file() || WordOf(next.outcome()) == Word::kAbort) break;
+  }
+  return verdicts;
 }
 
 std::optional<Verdict> ReadVerdict(Store& store, const Plan& plan) {
-  Verdict verdict;
-  return ReadRecord(store, VerdictUrl(plan), verdict) ? std::optional(std::move(verdict)) : std::nullopt;
+  std::vector<Verdict> verdicts = ReadVerdicts(store, plan);
+  return verdicts.empty() ? std::nullopt : std::optional(std::move(verdicts.back()));
 }
 
-void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome) {
+void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome, size_t earlier,
+                  const std::optional<std::string>& replaces) {
   Verdict verdict;
+  if (replaces) verdict.set_replaces(*replaces);
   verdict.set_format_version(FormatVersionOf(verdict));
   *verdict.mutable_outcome() = outcome;
   verdict.set_submitted_us(plan.submitted_us());
@@ -33,7 +45,7 @@ void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome) {
   verdict.set_partition_value(plan.spec().partition().value());
   if (!plan.spec().single_file())
     MakeAsOpenAsParent(std::format("{}/{}", plan.spec().out(), delta::kVerdictFolder));
-  store.PutIfAbsent(VerdictUrl(plan), ToJson(verdict));
+  store.PutIfAbsent(VerdictUrl(plan, earlier), ToJson(verdict));
 }
 
 Word WordOf(const std::optional<Outcome>& outcome) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "delta/publish.h"
 #include "job/ending_rules.h"
@@ -14,11 +15,13 @@ namespace nearjoin {
 
 inline constexpr const char* kVerdictName = "_verdict";  // Beside the marker of a .parquet output.
 
-// Of a table or a file.
-std::string VerdictUrl(const Plan& plan);
+// Of a table or a file. Only a file has more than one, and the last counts.
+std::string VerdictUrl(const Plan& plan, size_t earlier = 0);
+std::vector<Verdict> ReadVerdicts(Store& store, const Plan& plan);
 std::optional<Verdict> ReadVerdict(Store& store, const Plan& plan);
-// The first to be written counts, so the caller reads it back.
-void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome);
+// The first to be written after so many `earlier` ones counts, so the caller reads it back.
+void WriteVerdict(Store& store, const Plan& plan, const Outcome& outcome, size_t earlier = 0,
+                  const std::optional<std::string>& replaces = {});
 
 ending::Word WordOf(const std::optional<Outcome>& outcome);
 ending::Told ToldOf(const std::optional<JobStatus>& ending);

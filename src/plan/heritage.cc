@@ -48,7 +48,6 @@ uint64_t CommonRule(uint64_t one, uint64_t other) {
 void AddAnswers(Receipt& sum, const Receipt& more) {
   sum.set_rule(CommonRule(sum.rule(), more.rule()));
   sum.mutable_parts()->MergeFrom(more.parts());
-  sum.set_parts_checksum(sum.parts_checksum() + more.parts_checksum());
   sum.mutable_keys()->MergeFrom(more.keys());
   sum.set_queries(sum.queries() + more.queries());
   sum.set_queries_cut_off(sum.queries_cut_off() + more.queries_cut_off());

@@ -185,6 +185,15 @@ void SyncFolder(const std::string& folder) {
   Fail("sync", folder, errno);
 }
 
+// Readers see the file already, so no fault may pass for a refusal.
+void SyncFolderOfPlaced(const fs::path& file) {
+  try {
+    SyncFolder(file.parent_path());
+  } catch (const Error& error) {
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
+}
+
 // Makes folders, and remembers which ones have a durable entry in their parent. One that exists already
 // may have been made a moment ago by a process that has not synced it, so it is synced once too.
 class Folders {
@@ -311,7 +320,7 @@ class FileUpload final : public Upload {
       throw Error(ErrorKind::kUnavailable,
                   std::format("cannot write {}: it was replaced meanwhile", path_.native()));
     Rename();
-    SyncPlaced();
+    SyncFolderOfPlaced(path_);
   }
 
   void Replace() {
@@ -330,7 +339,7 @@ class FileUpload final : public Upload {
     if (!won && errno != EEXIST) Fail("link", path_);
     unlink(temporary_.c_str());
     // The loser syncs too: the winner may have died before it did.
-    won ? SyncPlaced() : SyncFolder(path_.parent_path());
+    won ? SyncFolderOfPlaced(path_) : SyncFolder(path_.parent_path());
     return won;
   }
 
@@ -356,15 +365,6 @@ class FileUpload final : public Upload {
     throw Error(ErrorKind::kUnavailable,
                 std::format("cannot write {}: other bytes were read back", path_.native()),
                 "try again once the file system is healthy");
-  }
-
-  // Readers see the file already, so no fault may pass for a refusal.
-  void SyncPlaced() const {
-    try {
-      SyncFolder(path_.parent_path());
-    } catch (const Error& error) {
-      throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
-    }
   }
 
   static std::string VersionOf(const std::optional<struct stat>& status) {
@@ -515,6 +515,10 @@ std::unique_ptr<Store> OpenFileStore(const ServedRoots& served) {
 }
 
 void MakeDurable(const std::string& folder) { Folders().Make(ServedRoots({}), folder); }
+
+void SyncNameOf(const std::string& path) {
+  if (StatusOf(path)) SyncFolderOfPlaced(path);
+}
 
 std::vector<ObjectInfo> ListTemporaries(const std::string& path) {
   std::vector<ObjectInfo> files;

@@ -14,6 +14,9 @@ std::unique_ptr<Store> OpenFileStore(const ServedRoots& served);
 // So that the folder, and those above it, outlast a power loss.
 void MakeDurable(const std::string& folder);
 
+// The same for the name of a file, if it exists. It needs no room, and no right to write.
+void SyncNameOf(const std::string& path);
+
 // The hidden files of the uploads to `path` that are under way, or were killed. No listing shows them.
 std::vector<ObjectInfo> ListTemporaries(const std::string& path);
 

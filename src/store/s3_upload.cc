@@ -64,6 +64,20 @@ class MultipartUpload final : public Upload {
     }
   }
 
+  // A small object goes in one request, which a server may take whatever its condition. So its bytes go
+  // ahead as the part of an upload that is dropped. That needs the same rights, and replaces nothing.
+  void Check() override {
+    if (!id_.empty()) return;
+    MultipartUpload trial(session_, url_, std::nullopt);
+    auto begun = trial.TryToBegin();
+    // A small object does not need a server that takes parts.
+    if (!begun.IsSuccess() && !HasStatus(begun, 403) && !IsPassing(begun.GetError())) return;
+    trial.Begin(std::move(begun));
+    if (pending_.empty()) return;
+    trial.parts_->Send(pending_);
+    trial.parts_->Finish();
+  }
+
   void Finish() override {
     if (FinishUnlessReplaced()) return;
     throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
@@ -93,7 +107,7 @@ class MultipartUpload final : public Upload {
 
   // Only the last part may end early.
   void EndPart() {
-    if (!parts_) Begin();
+    if (!parts_) Begin(TryToBegin());
     pending_ = parts_->Send(std::move(pending_));
     pending_.reserve(S3PartBytes(parts_->count()));
   }
@@ -123,7 +137,7 @@ class MultipartUpload final : public Upload {
     return true;
   }
 
-  void Begin() {
+  model::CreateMultipartUploadOutcome TryToBegin() {
     auto request = RequestFor<model::CreateMultipartUploadRequest>(url_);
     request.SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32C);
     const auto attempt = [&]() -> model::CreateMultipartUploadOutcome {
@@ -132,7 +146,11 @@ class MultipartUpload final : public Upload {
         return UnconvincingReply("the store's reply names no upload");
       return outcome;
     };
-    id_ = ResultOf(session_.retries.Run(attempt), "write", url_).GetUploadId();
+    return session_.retries.Run(attempt);
+  }
+
+  void Begin(model::CreateMultipartUploadOutcome begun) {
+    id_ = ResultOf(std::move(begun), "write", url_).GetUploadId();
     parts_.emplace(session_, url_, id_);
   }
 

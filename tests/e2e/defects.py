@@ -1,6 +1,8 @@
 """Makes a node of a local cluster bad rather than dead."""
 
+import json
 import os
+import signal
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
@@ -202,9 +204,10 @@ def killed_at(nearjoin, pattern, *arguments):
 
 def withdraw_a_first_job(nearjoin, join, out):
     """It loses a part after its verdict, so version 0 of its table has no result."""
-    killed_at(nearjoin, THE_VERDICT, *join, "--job-id", "first")
+    job = paused_after(nearjoin, THE_VERDICT, *join, "--job-id", "first", "--json")
     next(out.glob("data/first-*/*.pq")).unlink()
-    assert nearjoin.json(*join, "--job-id", "first", code=None)["state"] == "failed"
+    job.send_signal(signal.SIGCONT)
+    assert json.loads(job.communicate()[0])["state"] == "failed"
     assert "WITHDRAW" in (out / f"_delta_log/{0:020}.json").read_text()
 
 

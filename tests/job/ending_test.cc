@@ -1,6 +1,7 @@
 // An output and a job's records that disagree, and writes that are refused or late.
 #include "job/ending.h"
 
+#include "base/checksum.h"
 #include "delta/layout.h"
 #include "delta/log.h"
 #include "job/admission.h"
@@ -111,6 +112,7 @@ class EndingTest : public testing::Test {
       Part& part = *proposal.add_parts();
       part.set_path(PartFolder(plan) + "/0.pq");
       part.set_size(4);
+      part.set_crc32(Crc32("rows"));
     }
     return Commit(store, plan, proposal, options, pool);
   }
@@ -283,13 +285,23 @@ TEST_F(EndingTest, WithoutAWitnessAnAbortMakesRoomForItsVerdict) {
 }
 
 TEST_F(EndingTest, AFullFooterLeavesUnknownOnlyAJobThatMayHaveBeenInIt) {
-  const Plan undecided = Submit("undecided", "/files/out.parquet");
-  const Plan published = Submit("published", "/files/out.parquet");
-  ASSERT_EQ(Propose(published, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
+  const Plan undecided = Admit(store, SubmissionOf("", "/files/out.parquet"), pool)->plan;
+  const Plan decided = Submit("decided", "/files/out.parquet");
+  store.upload_fault = ErrorKind::kUnavailable;
+  ASSERT_TRUE(Propose(decided, JobStatus::COMMITTED).ending_is_unknown());
+  store.upload_fault.reset();
+  Submission unnamed = SubmissionOf("", "/files/out.parquet");
+  unnamed.spec.set_k(2);
+  const Plan published = Admit(store, unnamed, pool)->plan;
+  const Plan named = Submit("named", "/files/out.parquet");
+  for (const Plan& plan : {published, named})
+    ASSERT_EQ(Propose(plan, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
   for (int job = 0; job < 100; ++job)
     End(Submit(std::format("later{}", job), "/files/out.parquet"), JobStatus::COMMITTED);
-  EXPECT_EQ(End(undecided, JobStatus::COMMITTED).state(), JobStatus::SUPERSEDED);
+  for (const Plan& plan : {undecided, decided})
+    EXPECT_EQ(End(plan, JobStatus::COMMITTED).state(), JobStatus::SUPERSEDED);
   EXPECT_TRUE(Propose(published, JobStatus::COMMITTED, kWitness).ending_is_unknown());
+  EXPECT_EQ(End(named, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
 }
 
 TEST_F(EndingTest, CleanTakesNoCommittedJobThatHasLeftTheQueueForADraft) {

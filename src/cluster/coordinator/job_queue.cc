@@ -1,5 +1,6 @@
 #include "cluster/coordinator/job_queue.h"
 
+#include <format>
 #include <ranges>
 #include <tuple>
 
@@ -8,6 +9,7 @@
 #include "job/empty_input.h"
 #include "job/history.h"
 #include "job/ledger.h"
+#include "job/stored_parts.h"
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
@@ -19,6 +21,7 @@ namespace {
 constexpr size_t kEndedJobsKept = 50;
 constexpr size_t kWaitingJobsPerLook = 8;
 constexpr int kTries = 3;
+constexpr double kBytesReadPerSecond = 50e6;
 
 // What the store has of one job. Of a known one, only the outcome is read.
 struct Found {
@@ -113,7 +116,7 @@ Detached JobQueue::FollowStore() {
         }
       }
       QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr;
-      if (job == nullptr || job->is_ending()) continue;
+      if (job == nullptr || job->is_ending() || job->runs_again) continue;
       hooks_.on_decided(*job, *found.outcome);
     }
     is_known_ = true;
@@ -201,7 +204,7 @@ bool JobQueue::HasLongBeenStuck(const QueuedJob& job) const {
 
 // If this leader has never seen the output, its own mount is probably missing.
 bool JobQueue::IsLastTry(const QueuedJob& job) const {
-  return (alone_ || job.has_seen_output) && HasLongBeenStuck(job);
+  return (alone_ || job.has_seen_output || job.has_lost_output) && HasLongBeenStuck(job);
 }
 
 Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
@@ -212,8 +215,14 @@ Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   job.figures.clear_failure();
   const std::shared_ptr<const Plan> plan = job.plan;
   Scope& scope = commits_.try_emplace(job.id(), runtime_).first->second;
-  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal)), scope),
-         /*may_be_told=*/false);
+  const JobStatus status = co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal)), scope);
+  if (HasEnded(status)) co_return void(Finish(plan, status, /*may_be_told=*/false));
+  hooks_.note(std::format("job {} has lost files that its commit needs, and makes them again", job.id()));
+  job.stage = QueuedJob::Stage::kQueued;
+  job.runs_again = true;
+  job.Adopt(plan);
+  job.ForgetFaults();
+  commits_.erase(job.id());
 }
 
 Future<> JobQueue::Shelve(std::string job_id) {
@@ -309,7 +318,7 @@ Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& 
   using enum CommitOptions::Faults;
   CommitOptions options{
       .now_us = runtime_.WallMicros(),
-      .is_witness = job.is_own || hooks_.is_witness(job.id()),
+      .is_witness = job.is_own || job.has_lost_output || hooks_.is_witness(job.id()),
       // A cancel takes the job off the queue after as long as a fault takes to count.
       .counts = HasLongBeenStuck(job) || job.cancelled_at ? kLasting : kNone,
       .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kTakeOverStuckSeconds};
@@ -337,7 +346,8 @@ Future<> JobQueue::AwaitNextTry(const QueuedJob& job, Scope& scope) {
 
 Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal, Scope& scope) {
   const double began = runtime_.Now();
-  bool may_have_proposed_commit = false;
+  const double seconds_to_read = static_cast<double>(BytesOf(*proposal)) / kBytesReadPerSecond;
+  bool is_repeat = false;
   for (JobStatus status;; co_await AwaitNextTry(job, scope).Within(scope.life())) {
     try {
       if (!HasEnded(status)) {
@@ -346,13 +356,14 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         if (job.cancelled_at && proposal->status().state() == JobStatus::COMMITTED)
           proposal = std::make_shared<const Outcome>(Cancelled(proposal->status()));
         CommitOptions options = co_await OptionsFor(job, *proposal, scope).Within(scope.life());
-        // Without a cluster, an earlier try's outcome may have gone with the output.
-        if (alone_ && may_have_proposed_commit) options.is_witness = false;
-        may_have_proposed_commit |= proposal->status().state() == JobStatus::COMMITTED;
+        // The workers have read the parts back, which the leader repeats once the wait has cost as much.
+        options.doubts_parts = std::exchange(is_repeat, true) && runtime_.Now() - began > seconds_to_read;
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };
         status = co_await scope.Try(commit);
+        if (status.state() == JobStatus::QUEUED && job.cancelled_at) continue;
+        if (status.state() == JobStatus::QUEUED) co_return status;
         if (!HasEnded(status)) throw ToError(status.failure());
         Report& report = *status.mutable_report();
         // Only the wall clock counts the time between an earlier leader's outcome and this commit.

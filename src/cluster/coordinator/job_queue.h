@@ -61,7 +61,8 @@ class JobQueue {
   bool WorkersAreAt(const Plan& plan) const;
 
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.
-  // Nobody hears an ending before it is stored, however long the store refuses it.
+  // Nobody hears an ending before it is stored, however long the store refuses it. A job that must make
+  // its parts again is queued instead.
   Detached End(QueuedJob& job, Outcome proposal);
   // Takes a job whose ending is unknown off the queue, until a client asks about it again.
   Future<> Shelve(std::string job_id);

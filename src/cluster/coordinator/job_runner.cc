@@ -13,6 +13,7 @@ Detached JobRunner::Start(bool is_just_opened) {
   job_.stage = QueuedJob::Stage::kStarting;
   stall_ = {};
   Saved saved{job_.plan};
+  job_.came_running |= context_.queue.WorkersAreAt(*job_.plan);
   // Another job may have given the table its types since this one was accepted.
   if (!job_.is_new || job_.plan->spec().has_partition() ||
       job_.plan->fleet().workers() != context_.roster.alive()) {
@@ -22,11 +23,13 @@ Detached JobRunner::Start(bool is_just_opened) {
     if (context_.roster.alive() > 0 && (job_.plan->steps().empty() || !has_begun || is_just_opened))
       workers = context_.workforce();
     job_.is_new = false;
-    saved =
-        co_await scope_.Persist([&store = runtime.store(), &pool = runtime.store_pool(),
-                                 plan = job_.next_plan ? job_.next_plan : job_.plan, is_just_opened,
-                                 workers] { return ReadSaved(store, pool, plan, is_just_opened, workers); },
-                                std::bind_front(&JobRunner::OnStartFault, this));
+    saved = co_await scope_.Persist(
+        [&store = runtime.store(), &pool = runtime.store_pool(),
+         plan = job_.next_plan ? job_.next_plan : job_.plan, is_just_opened, workers,
+         runs_again = job_.runs_again] {
+          return ReadSaved(store, pool, plan, is_just_opened, workers, runs_again);
+        },
+        std::bind_front(&JobRunner::OnStartFault, this));
   }
   job_.is_new = false;
   job_.next_plan.reset();
@@ -41,6 +44,7 @@ Detached JobRunner::Start(bool is_just_opened) {
   if (saved.awaits_log) co_return AwaitOutput(ShortLogError(*job_.plan));
   if (!saved.sees_output) {
     const Error unseen = UnseenOutputError(*job_.plan);
+    job_.has_lost_output = job_.came_running && saved.has_other_output;
     co_return context_.queue.IsLastTry(job_) ? OnStartFault(unseen) : AwaitOutput(unseen);
   }
   if (job_.plan->steps().empty()) co_return AwaitOtherWorkers(saved.misfit);
@@ -101,7 +105,7 @@ void JobRunner::OnProposal() {
   // Its real plan is now in the store.
   *job_.figures.mutable_report() = AfterOpening(proposal.status().report());
   scheduler_.reset();
-  Start(true);
+  Start(/*is_just_opened=*/!std::exchange(job_.runs_again, false));
 }
 
 bool JobRunner::IsStalled(double seconds) {

@@ -6,7 +6,8 @@
 //
 // - A job has a JobRunner exactly while it is starting or running.
 // - It keeps its receipts when it leaves its crew, and they count again under the same plan.
-// - It ends once, and gets no workers after that. The stage is not stored: a new leader finds each job as
+// - It ends once, and gets no workers after that, unless it must make its parts again. The stage is not
+// stored: a new leader finds each job as
 //   queued, and learns from its records whether it was ending.
 #pragma once
 
@@ -43,7 +44,7 @@ struct QueuedJob {
     kStarting,  // It has a crew, while the leader reads its records and plans it. Also after its opening.
     kRunning,   // A scheduler leases its tasks.
     kResting,   // It made no progress, and gave its crew back. Like kQueued, but for a while it goes last.
-    kEnding,    // From any stage, and for good. It has no crew.
+    kEnding,    // From any stage. It has no crew.
   };
 
   const std::string& id() const { return plan->job_id(); }
@@ -71,9 +72,13 @@ struct QueuedJob {
   std::optional<Progress> finished;  // When it last left its crew. The store may lack some of that.
   std::vector<Future<>::Promise> watchers;  // Of its ending.
   bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
-  bool is_taken_over = false;          // From an earlier leader.
-  bool was_running = false;            // Under that one, and it has not left a crew since.
-  bool is_own = false;                 // This leader has accepted it.
+  bool is_taken_over = false;  // From an earlier leader.
+  bool was_running = false;    // Under that one, and it has not left a crew since.
+  bool is_own = false;         // This leader has accepted it.
+  // Workers came with its plan. A restore stops every node, so its records have all that was decided since.
+  bool came_running = false;
+  bool has_lost_output = false;        // Another has come in its place.
+  bool runs_again = false;             // It has proposed to commit, but lacks its parts or its real plan.
   std::optional<double> cancelled_at;  // By a client.
   double watched_at = 0;
   bool has_ending = false;  // This leader has stored it, and is about to tell it.

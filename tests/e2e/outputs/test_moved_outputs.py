@@ -1,4 +1,4 @@
-"""A job without a cluster goes on writing parts after its output is moved away, and then fails."""
+"""A job without a cluster goes on writing parts after its output is moved away, and then stays unknown."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import signal
 import numpy as np
 import pytest
 from defects import A_PART, paused_after, pausing_after
-from harness import INPUT, TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, UNAVAILABLE
 
 
 @pytest.fixture
@@ -16,17 +16,18 @@ def late_parts(nearjoin, tmp_path):
     rows, out = tmp_path / "rows.npy", tmp_path / "out"
     np.save(rows, np.random.default_rng(0).random((40_000, 8), np.float32))
     join = ["join", "--queries", rows, "--base", rows, "--out", out, "--job-id", "night", "-k", 1]
-    join += ["--threads", 1, "--block-rows", 500, "--no-prune"]
+    join += ["--threads", 1, "--block-rows", 500, "--no-prune", "--patience", 1]
     job = paused_after(nearjoin, A_PART, *join, env={"NEARJOIN_SIMD": "portable"})
     moved = out.rename(tmp_path / "moved")
     shutil.copytree(moved / "data", out / "data")  # How many it writes itself is up to chance.
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
-    assert job.returncode == INPUT, errors
-    assert not any(out.glob("data/**/*.pq"))
-    # As if it had been killed before it tidied, so that only the ending tells.
+    assert job.returncode == UNAVAILABLE, errors
+    # As if an earlier release had failed it, and been killed before it tidied. Only the ending then tells.
+    records = out / "_nearjoin/jobs/night"
+    shutil.copy(records / "outcome.json", records / "ending.json")
     shutil.copytree(moved / "data", out / "data", dirs_exist_ok=True, copy_function=shutil.copy)
-    shutil.rmtree(out / "_data")
+    shutil.rmtree(out / "_data", ignore_errors=True)
     parts = list(out.glob("data/**/*.pq"))
     assert parts
     return parts

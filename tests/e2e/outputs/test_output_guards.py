@@ -250,6 +250,10 @@ def test_parts_that_were_written_after_the_output_was_deleted_are_no_strangers(
     own.touch()
     assert "which nearjoin did not write" in nearjoin.run(*join, code=USAGE).stderr
     shutil.rmtree(own.parent)
+    assert "but no log" in nearjoin.run(*join, code=USAGE).stderr
+    (run,) = (tmp_path / "out/data").iterdir()
+    (note := tmp_path / "out/_data" / run.name / "_lost_its_marker").parent.mkdir(parents=True)
+    note.touch()  # As a job leaves it that finds its table gone.
     nearjoin.run(*join)
     assert read_table(tmp_path / "out").num_rows == 50 * 20
 

@@ -5,7 +5,7 @@ import threading
 
 import pyarrow.parquet as pq
 import pytest
-from harness import UNAVAILABLE, wait_until
+from harness import INPUT, UNAVAILABLE, wait_until
 from minio import Minio
 from s3_front import s3_front
 
@@ -33,7 +33,23 @@ def delete_beside(minio, out, pattern):
 
 
 def is_last_upload(exchange):
-    return exchange.command == "PUT" and exchange.path.partition("?")[0].endswith("/out.parquet")
+    """The rehearsal before it sends the file as a part."""
+    path, _, query = exchange.path.partition("?")
+    return exchange.command == "PUT" and path.endswith("/out.parquet") and "uploadId" not in query
+
+
+@pytest.mark.parametrize(("name", "denied"), [("out.parquet", "/out.parquet"), ("table", "/_delta_log/")])
+def test_a_job_whose_commit_is_denied_from_the_start_fails(nearjoin, minio, small_tables, name, denied):
+    def deny(exchange):
+        is_denied = exchange.command in ("PUT", "POST") and denied in exchange.path
+        return exchange.refuse(403, "AccessDenied") if is_denied else exchange.pass_on()
+
+    bucket = minio.new_bucket()
+    with s3_front(minio, deny) as env:
+        join = ["join", *small_tables, "--out", f"{bucket}/{name}", "--patience", 2]
+        assert "AccessDenied" in nearjoin.run(*join, env=env, code=INPUT).stderr
+    nearjoin.run(*join, env=minio.env)
+    assert "Uploads" not in minio.client.list_multipart_uploads(Bucket=bucket.removeprefix("s3://"))
 
 
 def test_a_job_whose_upload_found_the_file_gone_is_unknown(nearjoin, minio, start_cluster, small_tables, out):

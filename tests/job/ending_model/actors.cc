@@ -1,4 +1,5 @@
 #include <format>
+#include <tuple>
 #include <utility>
 
 #include "job/ending_model/stepper.h"
@@ -24,12 +25,14 @@ void GoOnDeleting(Try& now) {
 }
 
 // Only what the store gets.
-Try RequestOf(const Try& now) {
+Try RequestOf(const Try& now, Kind kind) {
   if (now.call == kPutEnding || now.call == kPutPlan) return now;
   if (now.call == kPutOutcome) return {.call = now.call, .run = now.run, .outcome = now.outcome};
   Try request = Next(now, now.call);
-  if (now.call == kPutVerdict) request.verdict = now.verdict;
-  if (now.call == kPublish || now.call == kVoid) request.number = now.number;
+  if (now.call == kPutVerdict)
+    std::tie(request.verdict, request.verdicts) = std::pair(now.verdict, now.verdicts);
+  if (now.call == kPublish || now.call == kVoid || (now.call == kPutVerdict && kind == Kind::kFile))
+    request.number = now.number;
   return request;
 }
 
@@ -94,15 +97,7 @@ void Stepper::Step() {
       Land(std::exchange(state_.late, {}));
       break;
     case kPerson:
-      if (!state_.is_deleted && Strikes(kDeletion)) {
-        Say("the output is deleted");
-        state_.is_deleted = true;
-      } else if (state_.records.outcome[0] != Word::kNone && Strikes(kDamage)) {
-        Say("the outcome of run 0 is damaged");
-        state_.records.outcome[0] = Word::kDamaged;
-      } else if (Has(kRestoreState | kRestoreOutput) && !state_.is_restored) {
-        BackUp();
-      }
+      Meddle();
       break;
     default:
       if ((actor == kSecond && !Has(kTwoLeaders)) || (actor == kOfB && !Has(kRival))) break;
@@ -116,6 +111,27 @@ void Stepper::Step() {
   // A's leaders are alike, so it does not matter which is which.
   if (Has(kTwoLeaders) && leaders[0] < leaders[1]) std::swap(leaders[0], leaders[1]);
   CheckState();
+}
+
+void Stepper::Meddle() {
+  Files& files = state_.folders[0].of[0];
+  const bool is_idle = state_.leaders[0].now.call == kNone && state_.leaders[1].now.call == kNone;
+  // Python checks an offer's parts.
+  const bool awaits_commit = files.parts && !state_.folders[0].history.Has(0) &&
+                             (world_.kind != Kind::kIceberg || files.verdict == Word::kNone);
+  if (!state_.is_deleted && Strikes(kDeletion)) {
+    Say("the output is deleted");
+    state_.is_deleted = true;
+    if (Has(kTwins) && state_.records.plan[0] != kNoRun) LoseRecords();
+  } else if (state_.records.outcome[0] != Word::kNone && Strikes(kDamage)) {
+    Say("the outcome of run 0 is damaged");
+    state_.records.outcome[0] = Word::kDamaged;
+  } else if (is_idle && awaits_commit && Strikes(kLostParts)) {
+    Say("a part of run 0 is damaged");
+    files.parts = false;
+  } else if (Has(kRestoreState | kRestoreOutput) && !state_.is_restored) {
+    BackUp();
+  }
 }
 
 // A try keeps the folder that it has opened. On S3 each call goes by the name.
@@ -150,7 +166,8 @@ void Stepper::BeginTry(Try& now, int job) {
   now.outcome = records.outcome[now.run];
   now.call = now.outcome == Word::kNone ? kPutOutcome : kReadHistory;
   if (now.outcome != Word::kNone) return;
-  const bool is_cut_short = !Seen(now).of[now.run].marker || (job == 0 && choices_.Maybe());
+  const bool is_cut_short =
+      !Seen(now).of[now.run].marker || IsTooEmpty(Seen(now), now.run) || (job == 0 && choices_.Maybe());
   now.outcome = is_cut_short ? Word::kAbort : Word::kCommit;
   if (is_cut_short) return;
   // The workers write the parts, and the leader rehearses. An earlier verdict names other parts.
@@ -188,16 +205,12 @@ void Stepper::Lead(Leader& leader, int job) {
       now.number = world_.kind != Kind::kIceberg ? folder.history.version() : 0;
       return void(now.call = kReadVerdict);
     case kReadVerdict:
-      now.verdict = folder.of[now.run].verdict;
-      return void(now.call = kReadMarker);
+      return ReadVerdict(now);
     case kReadMarker:
       return Decide(leader, Parts::kUnchecked);
-    case kCheckParts: {
-      if (world_.kind == Kind::kIceberg) return CommitOffer(now);
-      const bool stops_fitting =
-          world_.kind == Kind::kTable && job == 0 && (is_healthy_ ? is_unfit_ : choices_.Maybe());
-      return Decide(leader, folder.of[now.run].parts && !stops_fitting ? Parts::kFit : Parts::kLostOrUnfit);
-    }
+    case kCheckParts:
+      // Only Python's tries have no outcome.
+      return now.outcome == Word::kNone ? CommitOffer(now) : Decide(leader, CheckParts(now));
     case kReadCatalog:
       return CommitOffer(now);
     default:
@@ -205,17 +218,36 @@ void Stepper::Lead(Leader& leader, int job) {
   }
 }
 
+void Stepper::ReadVerdict(Try& now) {
+  const Files& files = Seen(now).of[now.run];
+  now.verdict = files.verdict;
+  now.verdicts = files.verdicts;
+  now.is_spent = world_.kind == Kind::kFile && files.verdict == Word::kCommit && files.replaces != now.number;
+  const bool is_outdated = now.history == Past::kNothing && Seen(now).history.version() != now.number;
+  now.call = now.is_spent && is_outdated ? kReadHistory : kReadMarker;
+}
+
+// A job that has lost its inputs too cannot make its parts again.
+Parts Stepper::CheckParts(const Try& now) {
+  const auto is_unlucky = [&] { return JobOf(now.run) == 0 && (is_healthy_ ? is_unfit_ : choices_.Maybe()); };
+  if (!Seen(now).of[now.run].parts) return is_unlucky() ? Parts::kUnfit : Parts::kDamaged;
+  const bool stops_fitting = IsTooEmpty(Seen(now), now.run) || (world_.kind == Kind::kTable && is_unlucky());
+  return stops_fitting ? Parts::kUnfit : Parts::kFit;
+}
+
 void Stepper::Decide(Leader& leader, Parts parts) {
   Try& now = leader.now;
-  const Move move =
-      world_.next_move({.kind = world_.kind,
-                        .outcome = now.outcome,
-                        .is_witness = leader.is_witness,
-                        .history = now.history,
-                        .verdict = now.verdict,
-                        .has_marker = parts != Parts::kUnchecked || Seen(now).of[now.run].marker,
-                        .parts = parts,
-                        .refuses_verdict = std::exchange(now.was_refused, false)});
+  const Move move = world_.next_move({.kind = world_.kind,
+                                      .outcome = now.outcome,
+                                      .is_witness = leader.is_witness,
+                                      .has_records = JobOf(now.run) != 0 || !state_.records.are_gone,
+                                      .history = now.history,
+                                      .verdict = now.verdict,
+                                      .is_spent = now.is_spent,
+                                      .has_marker = parts == Parts::kFit || Seen(now).of[now.run].marker,
+                                      .lacked_marker = now.lacked_marker,
+                                      .parts = parts,
+                                      .refuses_verdict = std::exchange(now.was_refused, false)});
   moves_ |= 1U << static_cast<int>(move);
   const auto answer_of = [](Word word) {
     return word == Word::kCommit ? Answer::kCommitted : Answer::kUnchanged;
@@ -224,9 +256,20 @@ void Stepper::Decide(Leader& leader, Parts parts) {
     case Move::kCheckParts:
       now.call = kCheckParts;
       break;
+    case Move::kRunAgain:
+      state_.folders[now.folder].of[now.run].parts = true;
+      [[fallthrough]];
+    case Move::kReadAgain:
+      now = {.call = kReadHistory,
+             .run = now.run,
+             .folder = now.folder,
+             .outcome = now.outcome,
+             .lacked_marker = move == Move::kReadAgain};
+      break;
     case Move::kCopyOutcome:
+    case Move::kRenewVerdict:
     case Move::kWriteAbort:
-      now.verdict = move == Move::kCopyOutcome ? now.outcome : Word::kAbort;
+      if (move != Move::kRenewVerdict) now.verdict = move == Move::kCopyOutcome ? now.outcome : Word::kAbort;
       now.call = kPutVerdict;
       break;
     case Move::kDeleteParts:
@@ -254,6 +297,10 @@ void Stepper::Decide(Leader& leader, Parts parts) {
       now.is_by_witness = Has(kRestoreState);
       break;
     case Move::kUnknown:
+      // Nor may the command of a twin say so, which no later try would put right.
+      Require(Promise::kUnknownOnlyWithoutProof,
+              !Has(kTwins) || Has(kAway | kS3) || world_.kind == Kind::kIceberg ||
+                  ShownPastOf(Seen(now), now.run) != Past::kThisRun || Seen(now).of[now.run].marker);
       now = {};
   }
 }
@@ -308,11 +355,15 @@ void Stepper::Clean() {
 void Stepper::Judge() {
   Try& now = state_.cleaner;
   const Files& files = Seen(now).of[now.run];
+  // A leader does, and `clean` does not.
+  const bool keeps_proof = world_.kind == Kind::kFile && Has(kRestoreState) && choices_.Maybe();
   const Proofs proofs = world_.proofs_for({.kind = world_.kind,
                                            .ending = ToldOf(now.ending),
                                            .history = now.history,
                                            .verdict = files.verdict,
-                                           .refuses_writes = Strikes(kFullDisk)});
+                                           .refuses_writes = Strikes(kFullDisk),
+                                           .keeps_proof = keeps_proof});
+  state_.runs[now.run].is_expired |= Has(kRestoreState) && !keeps_proof && proofs.verdict_goes;
   const bool is_outdated = now.deletes_parts || now.history == Past::kLaterTurn;
   const bool parts_go = proofs.parts_go || (proofs.unneeded_parts_go && now.deletes_parts);
   now = Next(now, proofs.writes_abort ? kPutVerdict : kDeleteMarker);
@@ -328,13 +379,16 @@ void Stepper::Judge() {
 void Stepper::Write(Try& now) {
   const bool is_cleaner = &now == &state_.cleaner;
   if (state_.late.call == kNone && (is_cleaner || JobOf(now.run) == 0) && Strikes(kLateWrites)) {
-    state_.late = RequestOf(now);
+    state_.late = RequestOf(now, world_.kind);
     const bool is_sent_again = (now.call != kPutMarker || Has(kMarkerSentTwice)) && choices_.Maybe();
     Say(is_sent_again ? "  and sends that twice" : "  and gets no answer");
     if (!is_sent_again) return void(now = {});
   }
   now.was_refused = !is_cleaner && now.call == kPutVerdict && Strikes(kFullDisk);
   if (!now.was_refused) Land(now);
+  if (Has(kTwins) && world_.kind == Kind::kFile && now.call == kDeleteParts && JobOf(now.run) == 0 &&
+      state_.records.ending[now.run] == Answer::kCommitted)
+    LoseRecords();
   if (is_cleaner) return GoOnDeleting(now);
   switch (now.call) {
     case kPutMarker:

@@ -29,10 +29,15 @@ enum Feature : uint32_t {
   kDamage = 1 << 12,       // To A's outcome.
   kFullDisk = 1 << 13,     // It may refuse any verdict.
   kShortFooter = 1 << 14,  // A file names only the job that wrote it.
+  // A has no cluster. Its leaders are twin commands, and its records go with the output, or once a file has
+  // it.
+  kTwins = 1 << 15,
+  kEmptyJob = 1 << 16,   // A may not replace any rows.
+  kLostParts = 1 << 17,  // A's, while no try is under way.
   // These are mistakes outside the rules, for tests of the model.
-  kNoHold = 1 << 15,
-  kTurnsBeforeMarkers = 1 << 16,
-  kMarkerSentTwice = 1 << 17,
+  kNoHold = 1 << 18,
+  kTurnsBeforeMarkers = 1 << 19,
+  kMarkerSentTwice = 1 << 20,
 };
 
 struct World {

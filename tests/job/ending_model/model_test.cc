@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint32_t kRestoreBoth = kRestoreState | kRestoreOutput;
 constexpr uint32_t kBadStore = kClean | kLateWrites | kAway | kFullDisk;
+constexpr uint32_t kTwinCommands = kTwins | kTwoLeaders;
 constexpr uint32_t kDroppedOnS3 = kClean | kS3 | kDeletion;
 
 // Searches each of these worlds for each kind of output, and returns the moves that were made.
@@ -52,6 +53,10 @@ TEST(EndingModel, NoOrderOfCallsBreaksAPromise) {
       kBadStore | kRestoreBoth,
       kBadStore | kUpgrade,
       kDroppedOnS3 | kLateWrites | kRestoreState,
+      kTwinCommands | kClean | kDeletion,
+      kTwinCommands | kAway | kLostParts,
+      kRival | kEmptyJob | kTwoLeaders | kLostParts,
+      kRival | kEmptyJob | kLateWrites,
   });
   EXPECT_EQ(moves, (2U << static_cast<int>(Move::kUnknown)) - 1) << "some move is never made";
 }
@@ -67,6 +72,8 @@ TEST(EndingModel, NorDoesAnyInLargerWorlds) {
                                     kRival | kClean | kTwoLeaders | kShortFooter | kFullDisk,
                                     kRival | kClean | kTwoLeaders | kRetry | kPartitions,
                                     kRival | kDroppedOnS3 | kLateWrites,
+                                    kRival | kEmptyJob | kClean | kLateWrites,
+                                    kTwinCommands | kClean | kDeletion | kLateWrites,
                                     kTwoLeaders | kBadStore | kRetry,
                                     kTwoLeaders | kBadStore | kDamage,
                                     kTwoLeaders | kBadStore | kRestoreState,
@@ -138,6 +145,33 @@ TEST(EndingModel, FindsANeedlessUnknown) {
             Promise::kUnknownOnlyWithoutProof);
   EXPECT_EQ(BrokenBy(Replacing(Move::kEndSuperseded, Move::kUnknown, kRival)),
             Promise::kUnknownOnlyWithoutProof);
+}
+
+TEST(EndingModel, FindsTwinsThatHearTwoEndings) {
+  const auto assume_records = [](Reading& read) { read.has_records = true; };
+  const auto read_once = [](Reading& read) { read.lacked_marker = true; };
+  for (const Kind kind : {Kind::kTable, Kind::kFile}) {
+    EXPECT_EQ(BrokenBy(Misreading(kind, kTwinCommands | kDeletion, assume_records)),
+              Promise::kOthersChangeNoRow);
+    EXPECT_EQ(BrokenBy(Misreading(kind, kTwinCommands | kClean, read_once)),
+              Promise::kUnknownOnlyWithoutProof);
+  }
+}
+
+TEST(EndingModel, FindsAFileJobThatCannotWithdrawOrDoesSoTooSoon) {
+  const auto never = [](Reading& read) { read.is_spent = false; };
+  EXPECT_EQ(BrokenBy(Misreading(Kind::kFile, kRival | kEmptyJob, never)), Promise::kUnknownOnlyWithoutProof);
+  const auto at_once = [](Reading& read) { read.is_spent |= read.parts == Parts::kUnfit; };
+  EXPECT_EQ(BrokenBy(Misreading(Kind::kFile, kLostParts | kLateWrites, at_once)),
+            Promise::kOthersChangeNoRow);
+  const auto drop_it = [](Evidence& seen) { seen.keeps_proof = false; };
+  EXPECT_EQ(BrokenBy(Misjudging(Kind::kFile, kClean | kRestoreState, drop_it)),
+            Promise::kUnknownOnlyWithoutProof);
+}
+
+TEST(EndingModel, FindsPartsThatAreNotReadBack) {
+  const auto trust_them = [](Reading& read) { read.parts = Parts::kFit; };
+  EXPECT_EQ(BrokenBy(Misreading(Kind::kTable, kLostParts, trust_them)), Promise::kNeededFilesStay);
 }
 
 TEST(EndingModel, FindsATryThatDoesNotHoldItsFolder) {

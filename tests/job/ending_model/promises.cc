@@ -68,7 +68,7 @@ void Stepper::CheckProgress() {
 }
 
 void Stepper::RunAlone(int job) {
-  constexpr int kMostCalls = 30;
+  constexpr int kMostCalls = 40;
   Say("a leader starts anew, and runs alone on healthy stores");
   is_healthy_ = true;
   is_unfit_ = choices_.Maybe();
@@ -86,13 +86,17 @@ void Stepper::RunAlone(int job) {
   const Folder& home = state_.folders[run.home];
   const Files& files = home.of[number];
   const bool is_answered = ending == Answer::kOffered ? run.told != Answer::kNone : ending != Answer::kNone;
-  // Only a table can void a run whose parts are lost.
-  const bool lacks_proof = (world_.kind == Kind::kIceberg || !home.history.Has(number)) &&
-                           (!files.marker || (world_.kind != Kind::kTable && !files.parts) ||
-                            (ending == Answer::kOffered && files.verdict == Word::kNone));
+  const bool keeps_abort = run.has_abort && !run.is_expired && !Has(kRestoreOutput) &&
+                           state_.records.outcome[number] != Word::kCommit;
+  const bool lacks_proof =
+      (world_.kind == Kind::kIceberg || !home.history.Has(number)) && !keeps_abort &&
+      (!files.marker || (ending == Answer::kOffered && (files.verdict == Word::kNone || !files.parts)));
+  // Nothing stops an upload that is on its way, so only the file's next version tells.
+  const bool may_land = world_.kind == Kind::kFile && files.verdict == Word::kCommit && is_unfit_ &&
+                        !files.parts && files.replaces == home.history.version();
   const bool may_be_forgotten =
       files.verdict == Word::kCommit && ShownPastOf(home, number) == Past::kOnlyLaterTurns;
-  Require(Promise::kUnknownOnlyWithoutProof, is_answered || may_be_forgotten ||
+  Require(Promise::kUnknownOnlyWithoutProof, is_answered || may_be_forgotten || may_land ||
                                                  (state_.is_deleted && run.home == 0) ||
                                                  ((state_.is_restored || Has(kUpgrade)) && lacks_proof));
 }

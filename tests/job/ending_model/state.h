@@ -23,8 +23,11 @@ enum class Answer : uint8_t { kNone, kCommitted, kOffered, kUnchanged };
 
 struct Files {
   bool marker = false;
-  Word verdict = Word::kNone;
+  Word verdict = Word::kNone;  // The last.
   bool parts = false;
+  // Only for a file.
+  uint8_t verdicts = 0;
+  uint8_t replaces = 0;  // The version that the last names.
 };
 
 // A log, a footer or a catalog.
@@ -49,6 +52,7 @@ struct Records {
   std::array<uint8_t, 2> plan{kNoRun, kNoRun};  // The run that has each job's id.
   std::array<Word, kRuns> outcome{};
   std::array<Answer, kRuns> ending{};
+  bool are_gone = false;  // A's. Its twins still know their run.
 };
 
 struct Run {
@@ -59,6 +63,8 @@ struct Run {
   uint8_t follows = kNoRun;  // The run that was accepted before its command began.
   Answer told = Answer::kNone;
   bool told_by_witness = false;
+  bool has_abort = false;   // It got that verdict.
+  bool is_expired = false;  // `clean` has judged it, and keeps no proof.
 };
 
 // Each is one call to a store.
@@ -93,6 +99,9 @@ struct Try {
   Word outcome = Word::kNone;
   Past history = Past::kNothing;
   Word verdict = Word::kNone;
+  uint8_t verdicts = 0;  // How many were read.
+  bool is_spent = false;
+  bool lacked_marker = false;
   Answer ending = Answer::kNone;
   bool is_by_witness = false;  // That ending.
   bool was_refused = false;    // Its verdict.

@@ -31,7 +31,10 @@ class Stepper {
   void Lead(Leader& leader, int job);
   void BeginTry(Try& now, int job);
   void Decide(Leader& leader, Parts parts);
+  void ReadVerdict(Try& now);
+  Parts CheckParts(const Try& now);
   void CommitOffer(Try& now);
+  void Meddle();
   void Clean();
   void BeginCleaning();
   void Judge();
@@ -45,7 +48,10 @@ class Stepper {
   Past ShownPastOf(const Folder& folder, int run) const;
   bool AreRivals(int one, int other) const { return JobOf(one) == JobOf(other) || !state_.are_apart; }
   bool IsCurrent(const History& history, int run) const;
+  bool IsTooEmpty(const Folder& folder, int run) const;
   void Land(const Try& write);
+  void PutVerdict(Files& files, const Try& write);
+  void LoseRecords();
   void Publish(Folder& folder, int run);
   bool WaitsForBackup(const Try& write) const;
   void BackUp();

@@ -55,6 +55,26 @@ void Stepper::Publish(Folder& folder, int run) {
   history.place[run] = std::ranges::max(history.place) + 1;
 }
 
+bool Stepper::IsTooEmpty(const Folder& folder, int run) const {
+  return Has(kEmptyJob) && JobOf(run) == 0 && world_.kind != Kind::kIceberg && IsCurrent(folder.history, 2);
+}
+
+void Stepper::LoseRecords() {
+  Records& records = state_.records;
+  records.are_gone = true;
+  records.outcome[0] = records.outcome[1] = Word::kNone;
+  records.ending[0] = records.ending[1] = Answer::kNone;
+}
+
+void Stepper::PutVerdict(Files& files, const Try& write) {
+  if (world_.kind != Kind::kFile) return PutIfAbsent(files.verdict, write.verdict);
+  if (files.verdicts != write.verdicts) return;
+  ++files.verdicts;
+  files.verdict = write.verdict;
+  files.replaces = write.number;
+  state_.runs[write.run].has_abort = Has(kRestoreState) && files.marker && write.verdict == Word::kAbort;
+}
+
 void Stepper::Land(const Try& write) {
   using enum Call;
   Records& records = state_.records;
@@ -74,11 +94,11 @@ void Stepper::Land(const Try& write) {
     files.marker = true;
     state_.runs[run].home = write.folder;
   }
-  if (write.call == kPutVerdict) PutIfAbsent(files.verdict, write.verdict);
+  if (write.call == kPutVerdict) PutVerdict(files, write);
   if (write.call == kPublish && is_on_its_version) Publish(folder, run);
   if (write.call == kVoid && is_on_its_version) folder.history.voided[run] = true;
   if (write.call == kDeleteMarker) files.marker = false;
-  if (write.call == kDeleteVerdict) files.verdict = Word::kNone;
+  if (write.call == kDeleteVerdict) files = {.marker = files.marker, .parts = files.parts};
   if (write.call == kDeleteParts) {
     Require(Promise::kNeededFilesStay, !files.parts || !MayStillCommit(write.folder, run));
     files.parts = false;
@@ -110,7 +130,10 @@ void Stepper::BackUp() {
     for (int run = 0; run < kRuns; ++run) {
       saved.of[run].marker |= output.of[run].marker;
       saved.of[run].parts = step == kData && output.of[run].parts;
-      if (output.of[run].verdict != Word::kNone) saved.of[run].verdict = output.of[run].verdict;
+      if (output.of[run].verdict == Word::kNone) continue;
+      saved.of[run].verdict = output.of[run].verdict;
+      saved.of[run].verdicts = output.of[run].verdicts;
+      saved.of[run].replaces = output.of[run].replaces;
     }
   }
   step = Has(kRestoreOutput) ? step + 1 : kComplete;
