@@ -1,3 +1,5 @@
+Overruled in part by [one ending for tables and files](one-ending.md): parts are made again, a file can withdraw, and a lone process is a witness only beside its plan.
+
 # One verdict ends each job
 
 ## The problem

@@ -2,6 +2,8 @@
 
 import shutil
 
+from defects import THE_OUTCOME, THE_VERDICT, killed_at
+from harness import INPUT
 from open_bugs import (
     NIGHT,
     known_issue,
@@ -19,9 +21,21 @@ def test_clean_frees_the_parts_of_a_job_that_was_killed_after_its_output_was_mov
         job = paused_after_a_part(nearjoin, ["join", *endless_tables, "--out", out, *NIGHT], out)
         job.kill()
         job.wait()
-        if trigger:  # As if the part had been under way at the move.
+        if trigger:  # As if the part had been under way since the move.
             moved = out.rename(tmp_path / "moved")
-            shutil.copytree(moved / "data", out / "data")
         nearjoin.run("join", *small_tables, "--out", out)
+        if trigger:
+            shutil.copytree(moved / "data", out / "data", dirs_exist_ok=True)
         cleaning = nearjoin.json("clean", "--out", out, "--retention", "0s", "--delete")
     assert not list(out.glob("data/night-*/*.pq")), cleaning
+
+
+@known_issue("its upload may be on its way, so it is withdrawn only once another job has replaced the file")
+def test_a_file_s_job_ends_if_it_has_lost_its_parts_and_its_inputs(nearjoin, small_tables, tmp_path, trigger):
+    base = shutil.copytree(small_tables[3], tmp_path / "base")
+    join = ["join", *small_tables[:3], base, "--out", tmp_path / "out.parquet", *NIGHT, "--patience", 1]
+    with setting_up():
+        killed_at(nearjoin, THE_VERDICT if trigger else THE_OUTCOME, *join)
+        next(tmp_path.glob(".out.parquet.nearjoin/**/*.pq")).unlink()
+        shutil.rmtree(base)
+    nearjoin.run(*join, code=INPUT)

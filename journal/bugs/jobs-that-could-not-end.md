@@ -1,0 +1,19 @@
+# Some jobs stayed unknown for good
+
+**Found by** independent tests of races and restores, by older tests run on 0.4.0, and by an audit of the simulator's excuses.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An empty job for a file, if rows arrived after its verdict | Only a table could withdraw | A file's verdict holds for one version, and then gets a successor |
+| A file's job that was cancelled after the backup of its records | The verdict went with the parts | A cluster's abort stays until `clean` |
+| A job whose small file on S3, or whose new table's log, was denied from the start | The rehearsal tried neither write | It begins an upload there, and drops it |
+| A job whose disk filled after its outcome | It frees nothing before its ending, which needs room | The rehearsal reserves that room |
+| A job with many files, restored to before its real plan. For a table it failed | Nothing made that plan again | Workers open the files again |
+| A running job whose table was made anew, under a later leader | That leader was no witness | A worker that comes with the plan is one |
+
+[The design](../one-ending.md) has the options, and the two cases that stay unknown.
+
+**Tests.** `test_interrupted_commits.py`, `test_a_job_whose_commit_is_denied_from_the_start_fails`, and
+`FindsAFileJobThatCannotWithdrawOrDoesSoTooSoon`.
+
+**Cost.** A cluster's job that does not commit leaves a small hidden folder beside its `.parquet` file until `clean`.
