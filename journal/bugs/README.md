@@ -1,7 +1,7 @@
 # Bugs, by cause
 
 Each entry says how a bug showed, what caused it, and how it was fixed. One with several causes is listed under its main one.
-[Known issues](../../docs/known-issues.md) has those that are open today.
+[Known issues](../../README.md#known-issues) has those that are open today.
 
 | Cause | Entries |
 |---|---|

@@ -294,7 +294,7 @@ TEST_P(LineupDeathsTest, KillsThatDoNotFollowTheOnlyTaskFailNoJob) {
 
 INSTANTIATE_TEST_SUITE_P(Runs, LineupDeathsTest, testing::Range(0, 4));
 
-// Expected to fail: see docs/known-issues.md. A fix gives these two runs the same verdict.
+// Expected to fail: see the README. A fix gives these two runs the same verdict.
 TEST_F(LineupDeathsTest, KnownIssueInOneRunSixteenDeathsOnATaskFailItsJob) {
   NameRun(31);
   EXPECT_THAT(DeathsOnTheTaskToFail(), testing::Optional(testing::Le(16)));

@@ -48,7 +48,7 @@ TEST_F(ShortLivesTest, AJobGoesOnIfThePlannedShareTakesLongerToLoadThanAWorkerLi
   EXPECT_LE(Slowdown(0.55, 2), 1.5);
 }
 
-// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for less time.
+// Expected to fail: see the README. A fix makes this test fail until it asks for less time.
 TEST_F(ShortLivesTest, KnownIssueAJobHardlyMovesIfEvenASmallShareTakesMostOfALifeToLoad) {
   EXPECT_GT(Slowdown(1, 3), 2.5);
 }

@@ -49,7 +49,7 @@ TEST_F(SlowLinksTest, AnOwnerAsksForOnlyAFewStripesLongColumnsAtOnce) {
   EXPECT_EQ(most_at_once, 2);
 }
 
-// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for each stripe once.
+// Expected to fail: see the README. A fix makes this test fail until it asks for each stripe once.
 TEST_F(SlowLinksTest, KnownIssueABlockThatWaitsForItsColumnsFetchesThemOnASecondWorkerToo) {
   ASSERT_TRUE(CommitsWithin(120));
   size_t questions = 0;
