@@ -152,6 +152,7 @@ void NamingSide(const Input& input, const std::function<void()>& open) {
 Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
   Inputs inputs{InputsOf(spec)};
   std::vector<TableSpec> specs;
+  specs.reserve(inputs.tables.size());
   for (const Input& input : inputs.tables) specs.push_back(input.table.spec);
   std::vector<table::Listing> listings;
   const std::function<void()> calls[] = {

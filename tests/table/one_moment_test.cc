@@ -82,6 +82,14 @@ TEST_F(OneMoment, LeavesEachTableItsOwnFiles) {
   EXPECT_THAT(NamesIn(listings[2]), testing::ElementsAre("1.parquet", "2.npy", "3.parquet"));
 }
 
+TEST_F(OneMoment, MakesNoEmptyTableOfAFolderThatCameSince) {
+  disk_->Put(Url("t/day=0/rows.parquet"), "rows");
+  BusyStore store(disk_.get(), [&](int) { disk_->Put(Url("t/day=1/rows.parquet"), "rows"); });
+  EXPECT_THAT([&] { List(store, {{"t"}, {"t/day=1"}}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("changed while it was listed")));
+  EXPECT_EQ(List(store, {{"t"}, {"t/day=1"}})[1].files.size(), 1);
+}
+
 TEST_F(OneMoment, HoldsForADeltaTableUnlessAVersionIsNamed) {
   disk_->Put(delta::LogFileUrl(Url("t"), 0),
              R"({"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}})"

@@ -76,7 +76,7 @@ bool IsPickle(std::string_view bytes) {
   if (bytes.size() < kFewestBytes || !bytes.ends_with('.')) return false;
   int protocol = 1;
   if (bytes[0] == '\x80' && bytes[1] >= 2 && bytes[1] <= 5) {
-    protocol = bytes[1];
+    protocol = static_cast<uint8_t>(bytes[1]);
     bytes.remove_prefix(2);
   }
   // Without a protocol's number, it begins with a list, a tuple, a dict or the name of a class.

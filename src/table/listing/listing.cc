@@ -276,18 +276,35 @@ std::optional<int64_t> VersionOf(const TableSpec& spec) {
   return spec.has_version() ? std::optional(spec.version()) : std::nullopt;
 }
 
+// `files` are sorted.
+auto FilesBelow(auto& files, const std::string& folder) {
+  const auto from = [&](char next) {
+    return std::ranges::lower_bound(files, folder + next, {}, &ObjectInfo::url);
+  };
+  return std::ranges::subrange(from('/'), from('/' + 1));
+}
+
 // One root lies in the other, and these are two paths of it: by way of the first's root, and of the second's.
 void TakeCommonFiles(const Found& first, const std::string& by_first, Found& second,
                      const std::string& by_second) {
-  std::erase_if(second.files, [&](const ObjectInfo& file) {
-    return IsWithin(file.url, by_second) && first.TakesIn(by_first + file.url.substr(by_second.size()));
+  const auto own = FilesBelow(second.files, by_second);
+  std::vector<ObjectInfo> agreed;
+  std::ranges::remove_copy_if(own, std::back_inserter(agreed), [&](const ObjectInfo& file) {
+    return first.TakesIn(by_first + file.url.substr(by_second.size()));
   });
-  for (ObjectInfo file : first.files) {
-    if (!IsWithin(file.url, by_first)) continue;
+  for (ObjectInfo file : FilesBelow(first.files, by_first)) {
     file.url.replace(0, by_first.size(), by_second);
-    if (second.TakesIn(file.url)) second.files.push_back(std::move(file));
+    if (second.TakesIn(file.url)) agreed.push_back(std::move(file));
   }
-  std::ranges::sort(second.files, {}, &ObjectInfo::url);
+  std::ranges::sort(agreed, {}, &ObjectInfo::url);
+  if (agreed.size() == own.size()) {
+    std::ranges::move(agreed, own.begin());
+    return;
+  }
+  second.files.insert(second.files.erase(own.begin(), own.end()), agreed.begin(), agreed.end());
+  // It must not pass for an empty table.
+  if (second.files.empty())
+    throw Error(ErrorKind::kUnavailable, std::format("{} changed while it was listed", second.root));
 }
 
 // Lists the tables of one job. Each path is listed once. Where those of two tables overlap, as a folder does
