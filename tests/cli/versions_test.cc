@@ -76,6 +76,7 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"EndedJob 3", 0xb99a75a},
       {"History 3", 0x8915969c},
       {"IcebergProposal 3", 0xcbc7057a},
+      {"IndexManifest 7", 0x2faa1a3f},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
