@@ -9,7 +9,7 @@ nightly gate passed. Without `--partition`, a pair of any night counted for all,
 **Cause.** A partition with no files looked like one with no rows. A pair's hash has only its two ids. A deduplication's
 `keep` was taken for a rank.
 
-**Fix.** The checks refuse a partition that has no files and that the log knows no job of. `recall` asks for `--partition`
+**Fix.** `recall` and `digest` refuse a partition that has no files and that the log knows no job of. `recall` asks for `--partition`
 if either table has several. `digest` refuses `--queries` for a deduplication.
 
 **Test.** `test_a_partition_that_no_job_wrote_passes_no_check` and its two neighbours in

@@ -1,5 +1,6 @@
 """A base, its index and a join, for the tests of indexes."""
 
+import json
 import shlex
 from pathlib import Path
 
@@ -63,7 +64,16 @@ class Workspace:
             assert sorted(rows["vector"].to_pylist()) == wanted
 
     def allow_deletion_vectors(self, allow=True):
-        DeltaTable(self.index).alter.set_table_properties({"delta.enableDeletionVectors": str(allow).lower()})
+        table, wanted = DeltaTable(self.index), {"delta.enableDeletionVectors": str(allow).lower()}
+        if not wanted.items() <= table.metadata().configuration.items():
+            table.alter.set_table_properties(wanted)
+
+    def admit_other_writers(self):
+        """As 0.4.0 did while rows were hidden."""
+        protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+        protocol |= dict.fromkeys(["readerFeatures", "writerFeatures"], ("deletionVectors",))
+        entry = self.index / f"_delta_log/{DeltaTable(self.index).version() + 1:020}.json"
+        entry.write_text(json.dumps({"protocol": protocol}) + "\n")
 
     def follow_hint(self, *options):
         """Runs the command that a refused join suggests. Returns the error, and the index that it wrote."""

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from deltalake.exceptions import DeltaError
 from harness import INPUT
 from index_workspace import ALL_LISTS, K, Workspace
 from oracle import brute_force, live_rows, make_table, read_rows, read_table, vectors_of
@@ -43,6 +44,7 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
     assert second < work.files()
     assert work.rows_in(work.files() - second) <= 4900
     work.nearjoin.run("clean", "--out", work.index, "--retention", "0s", "--delete")
+    work.admit_other_writers()
     DeltaTable(work.index).vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
     work.assert_exact_with_all_lists()
     work.assert_live_rows_are_the_bases()
@@ -74,6 +76,7 @@ def test_a_refresh_keeps_the_rows_that_a_rewrite_only_moved(work, row_ids):
     work.build(*carrying, "--runs", 4)
     work.nearjoin.run("clean", "--out", work.index, "--retention", "0s", "--delete")
     work.assert_live_rows_are_the_bases()
+    work.admit_other_writers()
     write_deltalake(work.index, live_rows(DeltaTable(work.index)), mode="overwrite")
     work.assert_exact_with_all_lists(*carrying, base_columns=["tag"])
 
@@ -319,19 +322,46 @@ def test_a_refresh_that_takes_in_one_more_row_writes_only_that(work, options):
     work.assert_exact_with_all_lists()
 
 
-def test_a_refresh_mends_what_a_compaction_made_of_its_deletion_vectors(work):
-    """deltalake 1.5 brings the hidden rows back, and keeps the files that it has compacted."""
+def hide_ten_rows(work):
     vectors = clustered(2000, 0, seed=1)[0]
-    for night in range(2):
+    for _ in range(2):
         vectors[:10] *= -1
         work.add("a", make_table(vectors))
-        work.build("--runs", 1)
-        if night == 0:
-            work.allow_deletion_vectors()
+        work.build("--runs", 1, "--deletion-vectors")
+
+
+def test_other_writers_refuse_an_index_only_while_it_hides_rows(work):
+    """deltalake 1.5 would bring the hidden rows back, and keep the files that it has compacted."""
+    hide_ten_rows(work)
+    assert work.rows_in(work.files()) == 2010
+    with pytest.raises(DeltaError, match="nearjoinHiddenRows"):
+        DeltaTable(work.index).optimize.compact()
+    work.assert_live_rows_are_the_bases()
+    work.assert_exact_with_all_lists()
+    work.build("--compact")
+    work.allow_deletion_vectors(False)
+    work.assert_exact_with_all_lists()
+
+
+def test_a_refresh_mends_what_a_compaction_made_of_its_deletion_vectors(work):
+    hide_ten_rows(work)
+    work.admit_other_writers()
     DeltaTable(work.index).optimize.compact()
     if len(live_rows(DeltaTable(work.index))) != 2000:
         work.follow_hint(*ALL_LISTS)
     work.assert_live_rows_are_the_bases()
+    work.assert_exact_with_all_lists()
+
+
+@pytest.mark.parametrize("name", ["my index", "indéx", "index#1"])
+def test_no_row_is_hidden_under_a_path_that_a_url_must_escape(work, name):
+    """polars 2.2 would show such rows."""
+    hide_ten_rows(work)
+    work.index = work.index.rename(work.index.with_name(name))
+    for build in work.build, lambda: hide_ten_rows(work):
+        build()
+        listed = work.nearjoin.run("files", work.index).stdout.splitlines()
+        assert work.rows_in(listed) == 2000
     work.assert_exact_with_all_lists()
 
 
