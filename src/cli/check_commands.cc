@@ -9,6 +9,7 @@
 #include "cli/connect.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
+#include "delta/provenance.h"
 #include "plan/records.h"
 #include "plan/spec.h"
 #include "tools/digest.h"
@@ -159,12 +160,22 @@ void RunVerify(VerifySettings& settings, Console& console) {
             tools::FindingsToJson(findings, settings.share.part == 0), console);
 }
 
+// Sums over no rows prove nothing, unless a job has left none.
+tools::PinnedResult PinWritten(Store& store, const std::string& url, const OutputPartition& partition) {
+  tools::PinnedResult result = tools::PinResult(store, url, partition);
+  if (!result.files().empty() || partition.key().empty() ||
+      delta::FindProvenance(store, url, partition.value()))
+    return result;
+  throw Error(ErrorKind::kInput,
+              std::format("there is no result for {}={} at {}", partition.key(), partition.value(), url),
+              "give the --partition of a finished join");
+}
+
 void RunDigest(ResultSettings& settings, Console& console) {
   const JobSpec& spec = settings.spec;
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
-  const tools::ResultReader result(*store, tools::PinResult(*store, spec.out(), spec.partition()),
-                                   settings.share);
+  const tools::ResultReader result(*store, PinWritten(*store, spec.out(), spec.partition()), settings.share);
   Sums sums = SumsOf(tools::DigestResult(result, pool));
   if (!spec.queries().url().empty()) {
     if (tools::IsOfDedup(result)) {
@@ -189,7 +200,7 @@ tools::PinnedResult PinOnePartition(Store& store, const std::string& url, const 
                 std::format("give --partition {}=VALUE", table->partition_columns.front()));
   }
   const bool is_alone = may_be_alone && (!table || table->partition_columns.empty());
-  return tools::PinResult(store, url, is_alone ? OutputPartition() : partition);
+  return PinWritten(store, url, is_alone ? OutputPartition() : partition);
 }
 
 void RunRecall(ResultSettings& settings, Console& console) {

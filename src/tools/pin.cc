@@ -1,6 +1,7 @@
 #include "tools/pin.h"
 
 #include <algorithm>
+#include <array>
 #include <format>
 #include <mutex>
 
@@ -16,6 +17,7 @@
 #include "tools/recorded_inputs.h"
 #include "tools/result_reader.h"
 #include "tools/table_scan.h"
+#include "work/inputs.h"
 
 namespace nearjoin::tools {
 namespace {
@@ -23,21 +25,23 @@ namespace {
 constexpr size_t kSampledFiles = 16;
 constexpr uint64_t kRereadBytes = 16 * kMiB;
 
-PinnedInput PinInput(Store& store, const TableSpec& spec, const std::string& side, uint32_t parts,
-                     Pool& pool) {
+PinnedInput PinInput(Store& store, const TableSpec& spec, const table::Listing& listing,
+                     const std::string& side, uint32_t parts, Pool& pool) {
   PinnedInput input;
   *input.mutable_spec() = spec;
-  NamingSide(spec, side, [&] {
-    *input.mutable_listing() = table::ToStored(table::ListTable(store, spec, pool));
-    if (parts > 1 && spec.skip_invalid())
-      input.set_dims(table::OpenListed(store, ListedShare(input, {}), pool).dims());
-  });
+  *input.mutable_listing() = table::ToStored(listing);
+  if (parts > 1 && spec.skip_invalid())
+    NamingSide(spec, side,
+               [&] { input.set_dims(table::OpenListed(store, ListedShare(input, {}), pool).dims()); });
   return input;
 }
 
-Snapshot OpenShare(Store& store, const PinnedInput& input, Share share, const std::string& side,
-                   const std::vector<std::string>& keys, Pool& pool) {
+Snapshot OpenShare(Store& store, const JobSpec& job, const PinnedInput& input, Share share,
+                   const std::string& side, Pool& pool) {
+  const bool is_query = side == "query";
+  const std::vector<std::string> keys = is_query ? QueryKeyColumns(job) : BaseKeyColumns(job);
   table::ListedTable table = ListedShare(input, share);
+  table.ordered = InputsOf(job)[is_query ? 0 : 1].table.ordered;
   table.spec.mutable_columns()->Add(keys.begin(), keys.end());
   Snapshot snapshot;
   NamingSide(table.spec, side, [&] { snapshot = table::OpenListed(store, table, pool); });
@@ -60,7 +64,7 @@ bool HasIds(Store& store, const PinnedInput& input, const std::string& side) {
 
 void SettleOnWholeTables(Store& store, const JobSpec& job, Pinned& pinned, Pool& pool) {
   Snapshot queries = OpenQueries(store, job, pinned, {}, pool);
-  Snapshot base = OpenShare(store, pinned.base(), {}, "base", BaseKeyColumns(job), pool);
+  Snapshot base = OpenShare(store, job, pinned.base(), {}, "base", pool);
   SettleKeyColumns(job, queries, base);
   for (Snapshot* table : {&queries, &base}) {
     table->clear_files();
@@ -121,9 +125,10 @@ Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t part
   Pinned pinned;
   *pinned.mutable_result() = PinResult(store, job.out(), job.partition());
   const RecordedInputs recorded(store, job);
-  *pinned.mutable_base() = PinInput(store, recorded.AsJoined("base", job.base()), "base", parts, pool);
-  *pinned.mutable_queries() =
-      PinInput(store, recorded.AsJoined("queries", job.queries()), "query", parts, pool);
+  const std::array specs{recorded.AsJoined("queries", job.queries()), recorded.AsJoined("base", job.base())};
+  const std::vector<table::Listing> listings = table::ListTables(store, specs, pool);
+  *pinned.mutable_base() = PinInput(store, specs[1], listings[1], "base", parts, pool);
+  *pinned.mutable_queries() = PinInput(store, specs[0], listings[0], "query", parts, pool);
   if (!job.exclude().empty())
     *pinned.mutable_exclusions() = recorded.AsJoined("exclude", ExclusionsSpec(job));
   if (parts > 1 && !(QueryKeyColumns(job).empty() && BaseKeyColumns(job).empty()))
@@ -149,12 +154,11 @@ table::ListedTable ListedShare(const PinnedInput& input, Share share) {
 }
 
 Snapshot OpenQueries(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool) {
-  return OpenShare(store, pinned.queries(), share, "query", QueryKeyColumns(job), pool);
+  return OpenShare(store, job, pinned.queries(), share, "query", pool);
 }
 
 OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool) {
-  OpenedTables tables{pinned.sampled_table(),
-                      OpenShare(store, pinned.base(), share, "base", BaseKeyColumns(job), pool)};
+  OpenedTables tables{pinned.sampled_table(), OpenShare(store, job, pinned.base(), share, "base", pool)};
   auto& [queries, base] = tables;
   if (!pinned.base().has_settled()) SettleKeyColumns(job, queries, base);
   if (queries.dims() != base.dims() && queries.dims() > 0 && base.dims() > 0) {

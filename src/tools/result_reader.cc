@@ -9,7 +9,6 @@
 
 #include "base/arrow_status.h"
 #include "base/hash.h"
-#include "delta/provenance.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "store/parquet/seals.h"
@@ -92,12 +91,6 @@ PinnedResult PinResult(Store& store, const std::string& url, const OutputPartiti
     for (const std::string& file : FilesOf(*table, url, partition)) {
       result.add_files(file);
       result.set_identity(Hash(file, result.identity()));
-    }
-    if (result.files().empty() && !partition.key().empty() &&
-        !delta::FindProvenance(store, url, partition.value())) {
-      throw Error(ErrorKind::kInput,
-                  std::format("there is no result for {}={} at {}", partition.key(), partition.value(), url),
-                  "give the --partition of a finished join");
     }
     schema = table->schema;
     if (!partition.key().empty())

@@ -159,8 +159,9 @@ NO_KMS = dict.fromkeys(KMS, "")
         (KMS, [NO_KMS, KMS]),
         (KMS, [NO_KMS]),
         (KMS, [KMS | {"NEARJOIN_S3_KMS_KEY": "alias/other"}]),
+        (NO_KMS, [KMS]),
     ],
-    ids=["all", "one worker of two", "no worker", "another key"],
+    ids=["all", "one worker of two", "no worker", "another key", "not the leader"],
 )
 def test_no_node_writes_without_the_encryption_of_the_catalog(
     lake, monkeypatch, tmp_path_factory, leader, workers

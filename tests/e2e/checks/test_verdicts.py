@@ -173,11 +173,7 @@ def test_a_partition_that_no_job_wrote_passes_no_check(nearjoin):
         nearjoin.run("join", *JOB, "--out", out, "--partition", f"day={day}", *options)
     assert nearjoin.json("recall", "out", "--exact", "exact", "--partition", "day=2")["exact_rows"] == 0
     assert nearjoin.json("digest", "out", "--partition", "day=2")["result_rows"] == 0
-    for check in (
-        ["recall", "out", "--exact", "exact"],
-        ["digest", "exact"],
-        ["verify", *JOB, "--out", "exact"],
-    ):
+    for check in ["recall", "out", "--exact", "exact"], ["digest", "exact"]:
         assert "no result for day=1" in nearjoin.run(*check, "--partition", "day=1", code=INPUT).stderr
 
 
@@ -236,3 +232,11 @@ def test_a_value_that_the_result_could_not_hold_matters_only_in_a_neighbour(near
     assert verify(nearjoin, rows, *options)["ok"]
     write_base(make_table(vectors, seen=pa.array(nanoseconds + 1, pa.timestamp("ns", "UTC"))))
     assert not verify(nearjoin, rows, *options, code=WRONG_RESULT)["ok"]
+
+
+def test_verify_refuses_an_order_that_the_job_refuses(nearjoin):
+    job = ["--table", "queries.parquet", "--min-score", 0.9, "--prefer", "shop", "--out", "out.parquet"]
+    nearjoin.run("dedup", *job)
+    shops = pa.DictionaryArray.from_arrays(np.arange(200) % 2, ["b", "a"], ordered=True)
+    pq.write_table(QUERIES.set_column(2, "shop", shops), "queries.parquet")
+    assert "order" in nearjoin.run("verify", *job, code=USAGE).stderr
