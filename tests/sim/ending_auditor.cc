@@ -121,7 +121,6 @@ void EndingAuditor::OnRecord(WatchedStore& folder, const std::string& url) {
     Run& run = runs_[JobRunOf(plan)];
     run.turn = plan.submitted_us();
     run.pinned_version = plan.pinned_version();
-    run.has_opening = plan.has_opening();
   }
   if (Outcome outcome; name.starts_with("outcome") && ReadRecord(folder, url, outcome)) {
     Run& run = runs_[outcome.status().run_id()];
@@ -225,8 +224,6 @@ void EndingAuditor::NoteRestore(bool of_state, const WatchedStore* source, Watch
     if (of_state && !job.is_local) {
       run.was_restored = true;
       job.may_be_lost = !state.Stat(JobFile(kStateUrl, JobOfJobRun(run_id), kPlanName));
-      run.lost_real_plan = run.has_opening && run.home != nullptr && VerdictOf(run_id) &&
-                           state.List(JobFile(kStateUrl, JobOfJobRun(run_id), "opened")).empty();
       run.is_unqueued =
           std::ranges::none_of(state.ListNames(std::string(kStateUrl) + "/queue"),
                                [&](auto& name) { return name.starts_with(JobOfJobRun(run_id)); });
@@ -333,8 +330,8 @@ void EndingAuditor::CheckEnding(const Command& job, const JobStatus& status) {
     require(job.is_cancelled || (job.is_local && run.was_given_up) || run.reason_may_change,
             "nobody asked for that");
   } else if (state == JobStatus::FAILED) {
-    require(job.met_upheaval || run.lost_real_plan || (job.is_local && run.was_given_up) ||
-                BlamesCrashes(status.failure(), job.crashes_before),
+    require((job.met_upheaval && NamesOutput(status.failure().message())) ||
+                (job.is_local && run.was_given_up) || BlamesCrashes(status.failure(), job.crashes_before),
             "for no good cause: " + status.failure().message());
   } else {
     const auto is_later = [&](const OutputHistory::Commit& other) {
@@ -359,11 +356,10 @@ bool EndingAuditor::MayBeUnknown(const std::string& run_id) const {
   }
   const OutputHistory history(*run.home, out_);
   if (!run.was_restored || history.Settles(run_id)) return false;
-  // Nothing can void a file whose parts or plan are lost, and a log without the pinned version may be half
+  // Nothing can void a file whose parts are lost, and a log without the pinned version may be half
   // restored.
   const bool lacks_version = std::ssize(history.commits) + std::ssize(history.voided) <= run.pinned_version;
-  return !run.home->Stat(run.marker_url) || (is_file() && run.lost_real_plan) ||
-         (run.lost_files && (is_file() || lacks_version));
+  return !run.home->Stat(run.marker_url) || (run.lost_files && (is_file() || lacks_version));
 }
 
 std::vector<std::string> EndingAuditor::Overdue() const {

@@ -82,16 +82,14 @@ class EndingAuditor final : public Judge, public OutputJudge {
     int64_t turn = 0;
     int64_t pinned_version = -1;
     std::set<std::string> parts;  // The names of those that it has proposed to commit.
-    bool has_opening = false;     // Workers make its real plan.
     bool is_acknowledged = false;
     bool has_had_verdict = false;
-    bool ended_blind = false;     // On its outcome alone, while the output may have been out of reach.
-    bool was_restored = false;    // Its records, its output or both.
-    bool lost_files = false;      // Its output was restored.
-    bool lost_commit = false;     // With that.
-    bool was_given_up = false;    // By `clean`.
-    bool lost_real_plan = false;  // With its records, after its verdict.
-    bool is_unqueued = false;     // A restore has left it out of the queue.
+    bool ended_blind = false;   // On its outcome alone, while the output may have been out of reach.
+    bool was_restored = false;  // Its records, its output or both.
+    bool lost_files = false;    // Its output was restored.
+    bool lost_commit = false;   // With that.
+    bool was_given_up = false;  // By `clean`.
+    bool is_unqueued = false;   // A restore has left it out of the queue.
     std::optional<JobStatus::State> told;
     bool reason_may_change = false;  // Among those that change no row.
   };

@@ -22,11 +22,11 @@ constexpr uint64_t kSeedsPerTwinWorld = 5;
 
 class Endings {
  public:
-  // With twins, each job without a cluster has two commands, and there is no upheaval.
+  // With twins, each job without a cluster has two commands, and there may be no upheaval.
   Endings(uint64_t seed, std::ostream* trace, bool has_twins)
       : world_(seed, trace),
-        out_(has_twins ? "/out/file.parquet"
-                       : dice_.Pick({"/out/table", "/out/table", "/out/file.parquet"})) {
+        out_(
+            dice_.Pick({"/out/table", has_twins ? "/out/file.parquet" : "/out/table", "/out/file.parquet"})) {
     world_.weather = DrawFairWeather(dice_);
     world_.on_delivery = [this](const Machine& to, const Message& message) {
       StopIfAnswered(to, message.response());
@@ -52,7 +52,7 @@ class Endings {
       if (client.is_local()) stage.commands.push_back(client.nodes);
     }
     upheavals_.emplace(world_, auditor_, std::move(stage));
-    const bool is_shaken = !has_twins;
+    const bool is_shaken = !has_twins || dice_.Chance(0.7);
     if (is_shaken) upheavals_->Begin(static_cast<Upheaval>(seed % kUpheavals));
     if (is_shaken && dice_.Chance(0.4))
       upheavals_->Begin(dice_.Pick({Upheaval::kMove, Upheaval::kDeletion, Upheaval::kBareMount}));
