@@ -1,5 +1,9 @@
 #include "sim/command.h"
 
+#include "job/landmark.h"
+#include "job/linked_output.h"
+#include "plan/status.h"
+
 namespace nearjoin::sim {
 namespace {
 
@@ -9,11 +13,8 @@ constexpr double kRetrySeconds = 0.2;
 
 }  // namespace
 
-Command::Command(Runtime& runtime, Line line, OnAnswer on_exit, OnAnswer on_answer)
-    : runtime_(runtime),
-      line_(std::move(line)),
-      on_exit_(std::move(on_exit)),
-      on_answer_(std::move(on_answer)) {
+Command::Command(Runtime& runtime, Line line, Hooks hooks)
+    : runtime_(runtime), line_(std::move(line)), hooks_(std::move(hooks)) {
   Request::Submit& submit = *request_.mutable_submit();
   submit.set_job_id(line_.job_id);
   *submit.mutable_spec() = line_.spec;
@@ -21,9 +22,24 @@ Command::Command(Runtime& runtime, Line line, OnAnswer on_exit, OnAnswer on_answ
 }
 
 void Command::Start() {
-  runtime_.After(kStepSeconds, [this] {
-    if (line_.is_local) Ask();
-    Tick();
+  if (line_.is_local) Ask();
+  Tick();
+}
+
+void Command::Resolve() {
+  const auto spec = std::make_shared<JobSpec>(line_.spec);
+  const auto resolve = [spec, &store = runtime_.store()] { *spec = ResolveLinkedOutput(store, *spec); };
+  runtime_.Spawn(Runtime::Lane::kStore, 0, resolve, [this, spec](const std::optional<Error>& error) {
+    if (error) {
+      Response answer;
+      const bool is_passing = error->kind() == ErrorKind::kUnavailable;
+      *(is_passing ? answer.mutable_try_again() : answer.mutable_failure()) = ToFailure(*error);
+      return Hear(answer);
+    }
+    is_resolved_ = true;
+    *request_.mutable_submit()->mutable_spec() = *spec;
+    hooks_.on_resolved(*spec);
+    runtime_.After(kStepSeconds, [this] { Send(); });
   });
 }
 
@@ -38,6 +54,20 @@ void Command::Tick() {
 }
 
 void Command::Ask() {
+  if (line_.is_local && !is_resolved_) return Resolve();
+  if (line_.is_local || !request_.has_submit()) return Send();
+  const auto landmark = std::make_shared<std::string>();
+  const auto look = [landmark, &store = runtime_.store(), spec = line_.spec] {
+    *landmark = FindLandmark(store, spec);
+  };
+  runtime_.Spawn(Runtime::Lane::kStore, 0, look, [this, landmark](const std::optional<Error>& error) {
+    if (error) return;
+    if (request_.has_submit()) request_.mutable_submit()->set_landmark(*landmark);
+    Send();
+  });
+}
+
+void Command::Send() {
   if (has_exited_) return;
   Message message;
   *message.mutable_request() = request_;
@@ -46,9 +76,13 @@ void Command::Ask() {
 }
 
 void Command::Receive(const Address& /*from*/, Message message) {
-  if (has_exited_ || (message.response().has_not_leader() && !line_.is_local)) return;
-  last_ = message.response();
-  on_answer_(last_);
+  if (line_.is_local || !message.response().has_not_leader()) Hear(message.response());
+}
+
+void Command::Hear(Response answer) {
+  if (has_exited_) return;
+  last_ = std::move(answer);
+  hooks_.on_answer(last_);
   const JobStatus& job = last_.job();
   const auto note = [now = runtime_.Now()](std::optional<double>& since, bool holds) {
     since = holds ? std::optional(since.value_or(now)) : std::nullopt;
@@ -65,7 +99,7 @@ void Command::Receive(const Address& /*from*/, Message message) {
 }
 
 void Command::Exit() {
-  if (!std::exchange(has_exited_, true)) on_exit_(last_);
+  if (!std::exchange(has_exited_, true)) hooks_.on_exit(last_);
 }
 
 }  // namespace nearjoin::sim

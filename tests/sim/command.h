@@ -25,28 +25,36 @@ class Command : public Node {
     double patience_seconds = 0;
     double unknown_seconds = 0;  // Its patience with an ending that is unknown.
   };
-  using OnAnswer = std::function<void(const Response&)>;
+  struct Hooks {
+    // It gets the last answer. Unless that is final, the exit code is 4.
+    std::function<void(const Response&)> on_exit;
+    std::function<void(const Response&)> on_answer = [](const Response&) {};
+    // Without a cluster, this must start the coordinator and the worker, unless they run.
+    std::function<void(const JobSpec&)> on_resolved = [](const JobSpec&) {};
+  };
 
-  // `on_exit` gets the last answer. Unless that is final, the exit code is 4.
-  Command(Runtime& runtime, Line line, OnAnswer on_exit, OnAnswer on_answer = [](const Response&) {});
+  Command(Runtime& runtime, Line line, Hooks hooks);
 
   void Start() override;
   void Receive(const Address& from, Message message) override;
 
  private:
+  void Resolve();
   void Tick();
   void Ask();
+  void Send();
+  void Hear(Response answer);
   void Exit();
 
   Runtime& runtime_;
   const Line line_;
-  OnAnswer on_exit_;
-  OnAnswer on_answer_;
+  const Hooks hooks_;
   const double began_at_ = runtime_.Now();
   std::optional<double> stuck_since_;
   std::optional<double> unknown_since_;
   Request request_;
   Response last_;
+  bool is_resolved_ = false;
   bool has_exited_ = false;
 };
 

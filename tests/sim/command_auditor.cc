@@ -101,7 +101,7 @@ void CommandAuditor::OnChange(WatchedStore& folder, const std::string& changed,
     world_.Fail(std::format("{} is published after it was reported as {}", account.name,
                             NameOf(*life->second.ending)));
   }
-  results_.push_back({&folder, &account});
+  results_.push_back({&folder, &account, OutputHistory(folder, out_).commits.back().run_id});
   if (!damaged_parts_.empty()) reached_.insert("PUBLISHED_AFTER_DAMAGE");
   CheckOrder();
 }
@@ -137,7 +137,9 @@ void CommandAuditor::Hear(const Address& command, const Response& response) {
   if (IsFinal(response)) return CheckEnding(run, response.job());
   if (!response.job().ending_is_unknown()) return;
   reached_.insert("UNKNOWN");
-  if (!job.met_upheaval && !causes.storm && !causes.refused_writes)
+  // Nothing is kept of a file's job without an id, once `clean` has given it up.
+  const bool may_be_forgotten = job.id.empty() && causes.clean_gives_up && out_.ends_with(".parquet");
+  if (!job.met_upheaval && !causes.storm && !causes.refused_writes && !may_be_forgotten)
     world_.Fail(std::format("{} is unknown for no good cause: {}", job.name, response.job().store_fault()));
 }
 
@@ -194,7 +196,7 @@ void CommandAuditor::CheckCommit(const Run& run, const JobStatus& status) {
   const Account& job = *run.job;
   // Commands without an id may share the work and the result.
   const auto is_its = [&](const Result& result) {
-    return (job.id.empty() ? result.job->rows == job.rows : result.job == &job) &&
+    return result.job->rows == job.rows && (!job.id.empty() || result.run_id == status.run_id()) &&
            (job.is_local ? run.views : shares_).contains(result.folder);
   };
   const auto results = results_ | std::views::reverse;
@@ -203,10 +205,11 @@ void CommandAuditor::CheckCommit(const Run& run, const JobStatus& status) {
     return world_.Fail(
         std::format("{} is reported as COMMITTED, but its user has never had its rows", job.name));
   if (latest->job != &job) {
-    results_.insert(latest.base(), {latest->folder, &job});
+    results_.insert(latest.base(), {latest->folder, &job, latest->run_id});
     CheckOrder();
   }
-  if (status.has_report() && status.report().result_rows() != job.rows.size()) {
+  // A report that is gone names no method.
+  if (!status.report().method().empty() && status.report().result_rows() != job.rows.size()) {
     world_.Fail(std::format("the report of {} has {} rows in place of {}", job.name,
                             status.report().result_rows(), job.rows.size()));
   }

@@ -88,6 +88,7 @@ class CommandAuditor final : public CrashCounter, public OutputJudge {
   struct Result {
     const WatchedStore* folder;
     const Account* job;
+    std::string run_id;
   };
 
   void CheckOrder();

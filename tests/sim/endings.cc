@@ -51,7 +51,7 @@ class Endings {
     for (const Client& client : clients_) {
       if (client.is_local()) stage.commands.push_back(client.nodes);
     }
-    upheavals_.emplace(world_, auditor_, std::move(stage));
+    upheavals_.emplace(world_, dice_, auditor_, std::move(stage));
     const bool is_shaken = !has_twins || dice_.Chance(0.7);
     if (is_shaken) upheavals_->Begin(static_cast<Upheaval>(seed % kUpheavals));
     if (is_shaken && dice_.Chance(0.4))

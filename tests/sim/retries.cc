@@ -43,6 +43,7 @@ class Retries {
  public:
   Retries(uint64_t seed, std::ostream* trace)
       : world_(~seed, trace),
+        dice_(seed),
         trouble_(static_cast<Trouble>(seed % kTroubleNames.size())),
         has_many_jobs_(seed % kSeedsPerManyJobs == 0) {
     world_.weather = DrawFairWeather(dice_);
@@ -61,8 +62,9 @@ class Retries {
   ~Retries() { world_.CrashAll(); }
 
   Verdict Run() {
+    // Without a result, nobody can tell a share from its mount point.
     const bool has_result =
-        trouble_ == Trouble::kBareCluster || dice_.Chance(spellings_.size() > 1 ? 0.9 : 0.3);
+        trouble_ == Trouble::kBareCluster || dice_.Chance(spellings_.size() > 1 ? 0.8 : 0.3);
     Shell* first = has_result ? &AddShell(DrawJob(nullptr)) : nullptr;
     const size_t fixed_shells = shells_.size();
     DrawJobs();
@@ -73,7 +75,7 @@ class Retries {
     double start = 0;
     for (Shell& shell : shells_ | std::views::drop(fixed_shells)) {
       start += shell.is_twin ? dice_.LogReal(0.001, 0.5) : dice_.LogReal(0.05, 5);
-      Later(start, [this, &shell] { RunAndRetry(shell, dice_.Int(1, 3)); });
+      Later(start, [this, &shell] { RunAndRetry(shell, shell.dice.Int(1, 3)); });
     }
     BeginTrouble(start);
     if (!world_.Await(2 * kRecoverySeconds, [&] { return under_way_ == 0 && upheavals_->are_over(); }))
@@ -83,12 +85,14 @@ class Retries {
     for (int left = has_many_jobs_ ? kManyJobs : 0; left > 0; --left)
       RunToItsEnd(AddShell(DrawJob(nullptr)), out_);
     for (size_t shell = 0; shell < shells; ++shell) {
-      if (!shells_[shell].line.job_id.empty()) RunToItsEnd(shells_[shell], dice_.Pick(spellings_));
+      if (!shells_[shell].line.job_id.empty())
+        RunToItsEnd(shells_[shell], shells_[shell].dice.Pick(spellings_));
     }
     world_.Await(kQuietSeconds, [] { return false; });
 
     Verdict verdict{.failure = world_.failure(), .digest = world_.timeline.digest()};
     verdict.endings.assign(auditor_.reached().begin(), auditor_.reached().end());
+    verdict.endings.insert(verdict.endings.end(), mix_.begin(), mix_.end());
     if (!verdict.failure.empty()) verdict.failure += std::format(" [{}]", absl::StrJoin(mix_, ", "));
     return verdict;
   }
@@ -103,6 +107,8 @@ class Retries {
   // Where the commands of one job run, one after another.
   struct Shell : Work {
     std::vector<Address> nodes;  // The client comes first.
+    Dice dice{0};
+    JobSpec resolved;  // For its own coordinator.
     bool is_twin = false;
     uint64_t commands = 0;
     std::function<void(const Response&)> on_exit;  // While one runs.
@@ -176,8 +182,9 @@ class Retries {
     Shell& shell = shells_.emplace_back(work);
     const std::string host = std::format("{}-{}", work.name, shells_.size());
     shell.nodes = {host + "u"};
+    shell.dice = Dice(dice_.Next());
     if (shell.line.is_local) {
-      std::ranges::copy(AddLocalNodes(world_, host, shell.line.spec, std::nullopt),
+      std::ranges::copy(AddLocalNodes(world_, host, shell.resolved, std::nullopt),
                         std::back_inserter(shell.nodes));
       shell.line.coordinators = {shell.nodes[1]};
     }
@@ -186,9 +193,12 @@ class Retries {
         world_.timeline.After(0,
                               [=, this, &shell] { shell.commands == command ? Stop(shell, last) : void(); });
       };
-      return std::make_unique<Command>(
-          runtime, shell.line, on_exit,
-          std::bind_front(&CommandAuditor::Hear, &auditor_, shell.nodes.front()));
+      const auto start_nodes = [this, &shell](const JobSpec& resolved) {
+        shell.resolved = resolved;
+        for (const Address& node : shell.nodes) world_.Start(node);
+      };
+      const auto hear = std::bind_front(&CommandAuditor::Hear, &auditor_, shell.nodes.front());
+      return std::make_unique<Command>(runtime, shell.line, Command::Hooks{on_exit, hear, start_nodes});
     };
     world_.Add({shell.nodes.front(), make_command}, std::nullopt);
     for (const Address& node : shell.nodes) world_.at(node).host = host;
@@ -209,7 +219,7 @@ class Retries {
       if (shell.line.is_local) stage.commands.push_back(shell.nodes);
     }
     has_janitor_ = stage.has_janitor;
-    upheavals_.emplace(world_, auditor_, std::move(stage));
+    upheavals_.emplace(world_, upheaval_dice_, auditor_, std::move(stage));
   }
 
   void BeginTrouble(double seconds) {
@@ -310,9 +320,9 @@ class Retries {
                                                                const std::string& url) {
       others(writer, url);
       const bool is_racing = writer == kJanitor || url.ends_with("/plan.json");
-      if (!is_racing || stalls_left_ == 0 || !dice_.Chance(writer == kJanitor ? 0.2 : 0.5)) return;
+      if (!is_racing || stalls_left_ == 0 || !world_.dice.Chance(writer == kJanitor ? 0.2 : 0.5)) return;
       --stalls_left_;
-      world_.at(writer).process->Sleep(dice_.LogReal(0.1, 3));
+      world_.at(writer).process->Sleep(world_.dice.LogReal(0.1, 3));
     };
   }
 
@@ -326,7 +336,7 @@ class Retries {
     ++under_way_;
     auditor_.NoteCommand(shell.nodes.front(), shell.name,
                          world_.links.contains(out) && !world_.mounts.at(kOutputsUrl)->Stat(out_));
-    for (const Address& node : shell.nodes) world_.Start(node);
+    world_.Start(shell.nodes.front());
   }
 
   void Stop(Shell& shell, const Response& last) {
@@ -338,18 +348,19 @@ class Retries {
   }
 
   void RunAndRetry(Shell& shell, int tries) {
-    const double patience = dice_.Pick({2, 5, 30});
-    Start(shell, dice_.Pick(spellings_), patience, shell.line.is_local && dice_.Chance(0.7) ? 0 : patience,
+    const double patience = shell.dice.Pick({2, 5, 30});
+    Start(shell, shell.dice.Pick(spellings_), patience,
+          shell.line.is_local && shell.dice.Chance(0.7) ? 0 : patience,
           [this, &shell, tries](const Response& last) {
-            if (tries == 1 || shell.line.job_id.empty() || (IsFinal(last) && dice_.Chance(0.7))) return;
-            Later(dice_.LogReal(0.1, 10), [this, &shell, tries] { RunAndRetry(shell, tries - 1); });
+            if (tries == 1 || shell.line.job_id.empty() || (IsFinal(last) && shell.dice.Chance(0.7))) return;
+            Later(shell.dice.LogReal(0.1, 10), [this, &shell, tries] { RunAndRetry(shell, tries - 1); });
           });
-    if (dice_.Chance(0.4)) return;
+    if (shell.dice.Chance(0.4)) return;
     const auto strike = [this, &shell, command = shell.commands] {
       if (shell.commands != command) return;
-      dice_.Chance(0.5) ? Stop(shell, {}) : Pause(shell.nodes, dice_.LogReal(0.3, 10));
+      shell.dice.Chance(0.5) ? Stop(shell, {}) : Pause(shell.nodes, shell.dice.LogReal(0.3, 10));
     };
-    dice_.Chance(0.5) ? upheavals_->Soon(2, strike) : upheavals_->After(".pq", 2, strike);
+    shell.dice.Chance(0.5) ? upheavals_->Soon(2, strike) : upheavals_->After(".pq", 2, strike);
   }
 
   void RunToItsEnd(Shell& shell, const std::string& out) {
@@ -361,7 +372,9 @@ class Retries {
   }
 
   World world_;
-  Dice& dice_ = world_.dice;
+  // The nodes roll the world's dice. With its own, a seed keeps its story when the program changes.
+  Dice dice_;
+  Dice upheaval_dice_{dice_.Next()};
   const Trouble trouble_;
   const bool has_many_jobs_;
   const std::string out_ = has_many_jobs_ || dice_.Chance(0.6) ? "/out/file.parquet" : "/out/table";

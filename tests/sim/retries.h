@@ -6,7 +6,7 @@
 
 namespace nearjoin::sim {
 
-// Its `endings` are the situations that it has reached.
+// Its `endings` are what it has drawn, and the situations that it has reached.
 Verdict RunRetries(uint64_t seed, std::ostream* trace = nullptr);
 
 }  // namespace nearjoin::sim

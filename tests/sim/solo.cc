@@ -85,8 +85,8 @@ class Solo {
                                .coordinators = {name + "c"},
                                .is_local = true,
                                .patience_seconds = kUnlimited};
-      return std::make_unique<Command>(runtime, line,
-                                       std::bind_front(&Solo::CheckEnd, this, std::ref(shell)));
+      return std::make_unique<Command>(
+          runtime, line, Command::Hooks{std::bind_front(&Solo::CheckEnd, this, std::ref(shell))});
     });
     KillAfter(shell, start);
   }

@@ -277,6 +277,7 @@ std::unique_ptr<Upload> StoreLink::StartUpload(const std::string& url) {
       return MemoryStore::PutIfUnchanged(store, url, version, bytes);
     });
   };
+  Reach("write", url, /*writes=*/true);  // It begins with a temporary file.
   return std::make_unique<MemoryStore::BufferedUpload>(url, put);
 }
 

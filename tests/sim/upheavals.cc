@@ -17,8 +17,8 @@ bool IsDecisive(const std::string& url) {
 
 }  // namespace
 
-Upheavals::Upheavals(World& world, OutputJudge& auditor, Stage stage)
-    : world_(world), dice_(world.dice), auditor_(auditor), stage_(std::move(stage)), output_(&NewFolder()) {
+Upheavals::Upheavals(World& world, Dice& dice, OutputJudge& auditor, Stage stage)
+    : world_(world), dice_(dice), auditor_(auditor), stage_(std::move(stage)), output_(&NewFolder()) {
   world_.mounts = {{kStateUrl, &NewFolder()}, {kOutputsUrl, output_}};
 }
 

@@ -38,7 +38,7 @@ class Upheavals {
   };
 
   // Mounts the state and the output.
-  Upheavals(World& world, OutputJudge& auditor, Stage stage);
+  Upheavals(World& world, Dice& dice, OutputJudge& auditor, Stage stage);
 
   void Begin(Upheaval upheaval);
   // Then every machine finds the same output, for good.
