@@ -238,6 +238,12 @@ bool CommandAuditor::MayStayUnknown(const std::string& name) const {
   return !job.is_local && (was_accepted ? job.may_lack_folder : job.met_upheaval);
 }
 
+bool CommandAuditor::IsPublished(const std::string& name) const {
+  return std::ranges::any_of(results_, [&](const Result& result) {
+    return result.job->name == name && result.folder == world_.mounts.at(kOutputsUrl);
+  });
+}
+
 void CommandAuditor::RequireEnding(const Address& command, const Response& last) {
   const Account& job = *runs_.at(command).job;
   if (IsFinal(last) || (last.job().ending_is_unknown() && MayStayUnknown(job.name))) return;

@@ -51,6 +51,8 @@ class CommandAuditor final : public CrashCounter, public OutputJudge {
   void RequireEnding(const Address& command, const Response& last);
   void NoteDamagedPart(std::string bytes) { damaged_parts_.insert(std::move(bytes)); }
   bool MayStayUnknown(const std::string& job) const;
+  // In the folder that everyone now finds.
+  bool IsPublished(const std::string& job) const;
 
   void OnChange(WatchedStore& folder, const std::string& url, WatchedStore::Change change) override;
   void NoteHidden() override;

@@ -141,7 +141,6 @@ void EndingAuditor::CheckCommit(WatchedStore& folder) {
   const std::string& run_id = history.commits.at(history.commits.size() - 1).run_id;
   const Run& run = runs_.at(run_id);
   const Command& job = JobOf(run_id);
-  commits_.push_back(history.commits.back());
   const auto require = [&](bool holds, const std::string& otherwise) {
     if (!holds) world_.Fail(std::format("{} is published {}", run_id, otherwise));
   };
@@ -251,18 +250,7 @@ void EndingAuditor::ReviseAnswer(const std::string& run_id, Run& run) {
   if (!has_abort && !is_proved && (run.ended_blind || run.lost_files)) run.told.reset();
 }
 
-// One that gave up while its output was away could record that nowhere. Like one that was killed, it goes on
-// only if it is run again.
-void EndingAuditor::NoteRerun(const std::string& job_id) {
-  jobs_.at(job_id).last_answer.reset();
-  if (!jobs_.at(job_id).met_upheaval) return;
-  for (auto& [run_id, run] : runs_) {
-    if (JobOfJobRun(run_id) != job_id || run.told == JobStatus::COMMITTED) continue;
-    // `clean` may have given it up meanwhile.
-    run.reason_may_change |= run.was_given_up;
-    if (!run.has_had_verdict && !Recorded(run_id, "ending")) run.told.reset();
-  }
-}
+void EndingAuditor::NoteRerun(const std::string& job_id) { jobs_.at(job_id).last_answer.reset(); }
 
 void EndingAuditor::NoteSubmit(const std::string& job_id) {
   Command& job = jobs_.at(job_id);
@@ -337,11 +325,7 @@ void EndingAuditor::CheckEnding(const Command& job, const JobStatus& status) {
     const auto is_later = [&](const OutputHistory::Commit& other) {
       return other.partition == job.partition && !job.earlier.contains(other.run_id);
     };
-    // A file's job without a cluster cannot tell records that are lost from those that its twin has tidied.
-    const bool goes_by_path = is_file() && job.is_local && job.met_upheaval;
-    require(run.lost_files || std::ranges::any_of(history.commits, is_later) ||
-                (goes_by_path && std::ranges::any_of(commits_, is_later)),
-            "no later job has published");
+    require(run.lost_files || std::ranges::any_of(history.commits, is_later), "no later job has published");
   }
 }
 

@@ -122,7 +122,6 @@ class EndingAuditor final : public Judge, public OutputJudge {
   int hidden_ = 0;
   std::map<std::string, Command> jobs_;
   std::map<std::string, Run> runs_;
-  std::vector<OutputHistory::Commit> commits_;  // In any folder.
   std::set<std::string> reached_;
 };
 

@@ -20,7 +20,8 @@ namespace {
 // Longer than the minute after which a job with an unknown ending is tried again.
 constexpr double kLastPatienceSeconds = 100;
 constexpr double kRefusalSeconds = 100;
-constexpr int kManyJobs = 101;  // More than a file's footer has room for.
+constexpr double kRecordSeconds = 8 * 24 * 3600;  // Longer than `clean` keeps them.
+constexpr int kManyJobs = 101;                    // More than a file's footer has room for.
 constexpr uint64_t kSeedsPerManyJobs = 199;
 
 enum class Trouble : uint8_t {
@@ -81,12 +82,17 @@ class Retries {
     if (!world_.Await(2 * kRecoverySeconds, [&] { return under_way_ == 0 && upheavals_->are_over(); }))
       world_.Fail("a command never exits");
 
-    const size_t shells = shells_.size();
+    std::vector<Shell*> named;
+    for (Shell& shell : shells_) {
+      if (!shell.line.job_id.empty()) named.push_back(&shell);
+    }
     for (int left = has_many_jobs_ ? kManyJobs : 0; left > 0; --left)
       RunToItsEnd(AddShell(DrawJob(nullptr)), out_);
-    for (size_t shell = 0; shell < shells; ++shell) {
-      if (!shells_[shell].line.job_id.empty())
-        RunToItsEnd(shells_[shell], shells_[shell].dice.Pick(spellings_));
+    for (Shell* shell : named) RunToItsEnd(*shell, shell->dice.Pick(spellings_));
+    if (Draw("old records", 0.15)) {
+      ExpireRecords();
+      std::erase_if(named, [&](const Shell* shell) { return !auditor_.IsPublished(shell->name); });
+      for (Shell* shell : named) RunToItsEnd(*shell, shell->dice.Pick(spellings_));
     }
     world_.Await(kQuietSeconds, [] { return false; });
 
@@ -324,6 +330,16 @@ class Retries {
       --stalls_left_;
       world_.at(writer).process->Sleep(world_.dice.LogReal(0.1, 3));
     };
+  }
+
+  // Then only the output remembers a job, if that has committed. Ages count up to the latest job.
+  void ExpireRecords() {
+    world_.epoch_seconds += kRecordSeconds;
+    RunToItsEnd(AddShell(DrawJob(nullptr)), out_);
+    RunToItsEnd(AddShell(DrawJob(&clusters_.front())), out_);
+    if (!has_janitor_) auditor_.causes.clean_gives_up = AddJanitor(world_, spellings_);
+    world_.Await(kQuietSeconds, [] { return false; });
+    Interrupt(clusters_.front().coordinators, 0);
   }
 
   void Start(Shell& shell, const std::string& out, double patience_seconds, double unknown_seconds,
