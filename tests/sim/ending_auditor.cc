@@ -26,7 +26,7 @@ std::string RunInPath(const std::string& url, std::string_view parent) {
 }
 
 bool IsVerdict(const std::string& url) {
-  return url.ends_with("/_verdict") || url.find("/.verdicts/") != std::string::npos;
+  return NameOf(url).starts_with("_verdict") || url.find("/.verdicts/") != std::string::npos;
 }
 
 // Of an outcome or an ending.
@@ -69,7 +69,8 @@ std::optional<JobStatus::State> EndingAuditor::Recorded(const std::string& run_i
 
 std::optional<JobStatus::State> EndingAuditor::VerdictOf(const std::string& run_id) const {
   WatchedStore& home = *runs_.at(run_id).home;
-  for (const ObjectInfo& file : home.List(kOutputsUrl)) {
+  // Of a file's verdicts, the last counts.
+  for (const ObjectInfo& file : home.List(kOutputsUrl) | std::views::reverse) {
     nearjoin::Verdict verdict;
     if (IsVerdict(file.url) && file.url.find(run_id) != std::string::npos &&
         ReadRecord(home, file.url, verdict))
