@@ -13,7 +13,8 @@ it could not see a marker. A command that was not accepted had its place only wh
 - An id has the turn of its first try. The client leaves a note until the job is accepted, and a leader that says "try
   again" stores the command's age.
 - A command without an id takes up an interrupted job only if no other job has taken a turn for those rows since.
-- Only a footer that was read lets a named plan be forgotten. A plan that has lost its marker gets it back.
+- Only a footer that was read lets a named plan be forgotten. The retry of one that has lost its marker is a new run with
+  its turn.
 - A draft stays until its id is taken, a later job has replaced its rows, or a week has passed.
 
 ## The options

@@ -20,6 +20,10 @@ struct CleanSettings {
 };
 
 delta::Cleaning FindAndDelete(Store& store, const CleanSettings& settings) {
+  if (!settings.state_url.empty() && store.ListNames(settings.state_url).empty()) {
+    throw Error(ErrorKind::kInput, std::format("there are no job records in {}", settings.state_url),
+                "give --state the folder that the coordinators have, and mount it on this machine");
+  }
   const int64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   const auto retention_ms =
       static_cast<int64_t>(std::min(settings.retention_seconds, kMaxRetentionSeconds) * 1000);

@@ -32,7 +32,7 @@ namespace {
 // The retry may spell its output in another way.
 bool IsRetryOf(JobSpec first, const JobSpec& retry) {
   const std::string out = std::exchange(*first.mutable_out(), retry.out());
-  return IsSameJob(first, retry) && (out == retry.out() || IsSamePlace(out, retry.out()));
+  return IsSameJob(first, retry) && (out == retry.out() || EndOfLinks(out) == EndOfLinks(retry.out()));
 }
 
 void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
@@ -41,18 +41,13 @@ void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
 
 // Makes it as old as the first command for its job that a leader has put off.
 void TakePlaceOfFirstTry(const Ledger& ledger, Submission& submission) {
-  const int64_t first_us = ledger.AgeOfFirstTry(
-      submission.job_id, [&](const JobSpec& first) { return IsRetryOf(first, submission.spec); });
+  const int64_t first_us =
+      ledger.AgeOfFirstTry(submission.job_id, submission.nonce,
+                           [&](const JobSpec& first) { return IsRetryOf(first, submission.spec); });
   const int64_t head_start_us = first_us - submission.age_us();
   if (first_us == 0 || head_start_us <= 0) return;
   submission.submitted_us -= head_start_us;
   submission.age_us = [=, own = submission.age_us] { return own() + head_start_us; };
-}
-
-// Its marker lay among its records, which still hold its id and its turn.
-void RestoreMarker(Store& store, Plan plan) {
-  if (plan.spec().single_file() && !store.Stat(JobMarkerUrl(plan)))
-    KeepTurn(store, plan, {plan.state_url()}, plan);
 }
 
 // A job whose plan is damaged will never run, and must not keep others from running.
@@ -359,17 +354,21 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
   Plan plan = BlankPlan(submission);
   const bool named = !submission.job_id.empty();
   FinishEndedJobs(store, plan, store_pool);
+  std::optional<Plan> unmarked;
   if (named) {
     const auto held = HoldRecords(store, plan);
     auto earlier = Readmit(*held, plan.state_url(), plan.job_id());
     if (auto committed = FindInOutput(*held, plan, earlier ? &earlier->plan : nullptr, store_pool))
       return committed;
-    if (earlier) {
+    if (earlier && HasLostItsMarker(*held, earlier->plan)) {
+      // That run can never commit, but nothing says that it is over. Its retry is a new one with its turn.
+      unmarked = std::move(earlier->plan);
+      if (IsRetryOf(unmarked->spec(), plan.spec())) submission.earlier_draft = &*unmarked;
+    } else if (earlier) {
       RequireSameJob(earlier->plan, plan.spec());
       if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
-      RestoreMarker(*held, earlier->plan);
       return earlier;
     }
   }
@@ -415,6 +414,7 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
                      .other_jobs = submission.other_jobs});
 
   DiscardIfRefused(store, plan, [&] { turn.Mark(plan, rivals); });
+  if (unmarked) Dequeue(store, *unmarked, store_pool);
   // A refresh keeps files of the pinned version, and from now on its marker makes a clean-up spare them.
   // Before the marker was written, another build could have replaced them, and a clean-up deleted them. So
   // start again if the version has changed.
@@ -444,6 +444,8 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   const bool is_new = accepted.run_id() == draft.run_id();
   if (!is_new) DeleteDraft(store, draft);
   if (auto committed = FindInOutput(store, draft, &accepted, store_pool)) return std::move(*committed);
+  // A clean-up may have taken it just before the plan came.
+  if (is_new) FaultOf([&] { RestoreMarker(store, accepted); });
   if (is_new) return {.plan = std::move(accepted), .is_new = true};
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};

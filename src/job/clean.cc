@@ -40,6 +40,7 @@ constexpr std::string_view kProbeContent = "probe";  // As RequirePutIfAbsent wr
 
 struct JobFiles {
   Files working;
+  Files tries;
   Files records;
   Files all;
   int64_t modified_ms = 0;
@@ -54,6 +55,10 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
     JobFiles& job = jobs[job_id];
     job.all.push_back(file);
     job.modified_ms = std::max(job.modified_ms, file.modified_ms);
+    if (IsWithin(file.url, TriesFolder(state_url, job_id))) {
+      job.tries.push_back(file);
+      continue;
+    }
     if (path.starts_with(job_id + "/scratch/") || path.starts_with(job_id + "/progress/") ||
         path.starts_with(job_id + "/attempts/"))
       job.working.push_back(file);
@@ -64,8 +69,9 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
 
 std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
   std::optional<int64_t> oldest;
-  for (const auto& [url, version] : VersionsRead(plan)) {
-    if (IsSamePlace(url, table_url)) oldest = std::min(oldest.value_or(version), version);
+  for (const VersionRead& read : VersionsRead(plan)) {
+    if (IsSamePlace(read.table_url, table_url))
+      oldest = std::min(oldest.value_or(read.version), read.version);
   }
   return oldest;
 }
@@ -168,7 +174,9 @@ class Records {
       } else if (!ledger_.ReadPlan(job_id)) {
         // The id is free for a new job, so only what was listed goes.
         for (const ObjectInfo& file : unplanned_.at(job_id)) store_.Delete(file.url);
-        if (!unplanned_.at(job_id).empty()) ledger_.Dequeue(job_id);
+        ledger_.Dequeue(job_id);
+        const auto late = ledger_.ReadPlan(job_id);
+        if (late && !ledger_.ReadEnding(*late)) RestoreMarker(store_, *late);
         store_.DeleteEmptyFolders(std::format("{}/jobs/{}", url_, job_id));
       }
     }
@@ -226,17 +234,21 @@ class Records {
     const auto plan = ledger_.ReadPlan(job_id);
     if (!plan) {
       if (files.working.empty() || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
-      std::ranges::copy_if(
-          files.working, std::back_inserter(unplanned_[job_id]), [&](const ObjectInfo& file) {
-            return !delta::IsOfDraft(file) || IsDeadDraft(RunOfMarker(file.url), file, /*id_is_taken=*/false);
-          });
-      return true;
+      Files spent = files.working;
+      std::erase_if(spent, [&](const ObjectInfo& file) {
+        return delta::IsOfDraft(file) && !IsDeadDraft(RunOfMarker(file.url), file, /*id_is_taken=*/false);
+      });
+      return !spent.empty() && unplanned_.emplace(job_id, std::move(spent)).second;
     }
     std::optional<Outcome> outcome;
     FaultOf([&] { outcome = ledger_.ReadOutcome(*plan); });
     // The plan may be newer than the listing.
     const auto stored = store_.Stat(JobFile(url_, job_id, kPlanName));
     const int64_t modified_ms = std::max(files.modified_ms, stored.value_or(ObjectInfo()).modified_ms);
+    if (HasExpired(files) && HasLostItsMarker(store_, *plan)) {
+      Forget(job_id, JobRunOf(*plan), files);
+      return true;
+    }
     // Without its marker or its log, the job may have ended long ago.
     if (WordOf(outcome) != ending::Word::kAbort &&
         (!SeesOutput(store_, *plan) || !IsOlder(modified_ms, request_.retention_ms) ||
@@ -335,7 +347,7 @@ class Records {
     // Its plan may yet land.
     JobStatus ending = StatusOf(run);
     ending.set_state(JobStatus::SUPERSEDED);
-    if (!request_.dry_run && !is_local() && content != kProbeContent) ledger_.End(ending);
+    if (!request_.dry_run && content != kProbeContent) ledger_.End(ending);
     return true;
   }
 
@@ -367,6 +379,9 @@ std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
   for (const std::string& url : others) {
     if (!MayAsk(request, url)) continue;
     try {
+      // That cluster may be gone for good. If not, it can write this table, so its jobs have left notes.
+      if (request.state_url.empty() && store.ListNames(url).empty())
+        spdlog::warn("there are no job records in {}, so its jobs count only by their notes", url);
       versions.insert(Records(store, request, url, pool).OldestInUse());
     } catch (const Error& error) {
       const std::string objection =
@@ -616,15 +631,10 @@ std::vector<ObjectInfo> ExpireRecords(Store& store, const std::string& state_url
   for (const auto& [job_id, files] : jobs) latest_ms = std::max(latest_ms, files.modified_ms);
   std::vector<ObjectInfo> deleted;
   for (const auto& [job_id, files] : jobs) {
-    if (latest_ms - files.modified_ms <= age_ms || std::ranges::count(queued, job_id) > 0) continue;
-    // Those of a command that was never accepted.
-    for (const ObjectInfo& file : files.records.empty() ? files.working : Files()) {
-      if (!IsWithin(file.url, TriesFolder(state_url, job_id))) continue;
-      if (!dry_run) store.Delete(file.url);
-      if (!dry_run) store.DeleteEmptyFolders(std::format("{}/jobs/{}", state_url, job_id));
-      deleted.push_back(file);
-    }
-    if (files.records.empty() || !files.working.empty() || MayHaveLeftParts(store, ledger, job_id)) continue;
+    if (!files.working.empty() || latest_ms - files.modified_ms <= age_ms ||
+        std::ranges::count(queued, job_id) > 0 || MayHaveLeftParts(store, ledger, job_id))
+      continue;
+    deleted.insert(deleted.end(), files.tries.begin(), files.tries.end());
     if (!dry_run) ledger.Expire(job_id, files.all);
     deleted.insert(deleted.end(), files.records.begin(), files.records.end());
   }

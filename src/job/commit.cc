@@ -242,13 +242,18 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
 
 bool IsNamed(const Plan& plan) { return JobRunOf(plan) != plan.job_id(); }
 
+bool HasLostItsMarker(Store& store, const Plan& plan) {
+  // In this order, since a job's marker goes only after its ending is stored.
+  return plan.spec().single_file() && plan.state_url() == LocalStateUrl(plan.spec()) &&
+         !store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan);
+}
+
 bool IsForgotten(Store& store, const Plan& plan, Pool& store_pool) {
   if (!plan.spec().single_file() || plan.state_url() != LocalStateUrl(plan.spec())) return false;
-  if (HasOtherRun(store, plan, store_pool)) return true;
-  // In this order, since a job's marker goes before its ending, and both after its commit.
-  if (store.Stat(JobMarkerUrl(plan)) || Ledger(store, plan.state_url()).ReadEnding(plan)) return false;
   // Without an id, nothing could ask for it again.
-  return !IsNamed(plan) || OpenOutput(store, plan, store_pool)->FindPublished();
+  return (HasLostItsMarker(store, plan) &&
+          (!IsNamed(plan) || OpenOutput(store, plan, store_pool)->FindPublished())) ||
+         HasOtherRun(store, plan, store_pool);
 }
 
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {

@@ -43,6 +43,8 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus&
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
 // Whether its command gave it an id, by which a retry finds it.
 bool IsNamed(const Plan& plan);
+// Of a file's job without a cluster that has no ending, and whose marker lies among its records.
+bool HasLostItsMarker(Store& store, const Plan& plan);
 // Whether a stored plan stands for no job, since it came after the records of its id were deleted. Only the
 // file can prove that, by naming a run of that id which is over. See job/admission.h.
 bool IsForgotten(Store& store, const Plan& plan, Pool& store_pool);

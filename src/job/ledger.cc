@@ -320,22 +320,25 @@ void Ledger::NoteTry(const std::string& job_id, const JobSpec& spec, uint64_t na
   *record.mutable_spec() = spec;
   record.set_waited_us(waited_us);
   store_.Put(std::format("{}/{:016x}.json", TriesFolder(state_url_, job_id), name), ToJson(record));
-  DeleteLateFiles(job_id);
+  // Without a plan, an ending is only that of a dead draft.
+  if (store_.Stat(JobFile(state_url_, job_id, kPlanName))) DeleteLateFiles(job_id);
 }
 
-int64_t Ledger::AgeOfFirstTry(const std::string& job_id,
+int64_t Ledger::AgeOfFirstTry(const std::string& job_id, uint64_t name,
                               const std::function<bool(const JobSpec&)>& is_same_job) const {
   const std::string folder = TriesFolder(state_url_, job_id);
   if (store_.ListNames(folder).empty()) return 0;
-  const std::string clock = folder + "/clock";
+  const std::string clock = std::format("{}/{:016x}.clock", folder, name);
   store_.PutUnsynced(clock, "");
   const std::vector<ObjectInfo> files = store_.List(folder);
   const auto now = std::ranges::find(files, clock, &ObjectInfo::url);
+  if (now == files.end())
+    throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", clock));
   int64_t age_us = 0;
   for (const ObjectInfo& file : files) {
     FirstTry first;
     try {
-      if (now == files.end() || file.url == clock || !ReadRecord(store_, file.url, first)) continue;
+      if (file.size == 0 || !ReadRecord(store_, file.url, first)) continue;
     } catch (const DamagedRecord&) {
       continue;
     }
@@ -344,7 +347,7 @@ int64_t Ledger::AgeOfFirstTry(const std::string& job_id,
     age_us =
         std::max(age_us, first.waited_us() + now->modified_ms * 1000 - stored_us - LagOfStamp(stored_us));
   }
-  DeleteLateFiles(job_id);
+  store_.Delete(clock);
   return age_us;
 }
 
@@ -482,7 +485,7 @@ History Ledger::ReadHistory() const {
 
 void Ledger::Expire(const std::string& job_id, std::span<const ObjectInfo> files) const {
   // The plan goes first, since alone it is a job that has not ended. The copy holds the id to the last.
-  for (const char* stem : {kPlanName, kOpened, kOutcome, kEnding, kCopy}) {
+  for (const char* stem : {kPlanName, kOpened, kOutcome, kEnding, kCopy, kTriesFolder}) {
     for (const ObjectInfo& file : files) {
       if (file.url.starts_with(JobFile(state_url_, job_id, stem)) &&
           store_.Stat(file.url).value_or(ObjectInfo()).version == file.version)

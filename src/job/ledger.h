@@ -67,7 +67,7 @@ class Ledger {
   // Keeps the place of a command that is not accepted yet, until a job with its id has ended.
   void NoteTry(const std::string& job_id, const JobSpec& spec, uint64_t name, int64_t waited_us) const;
   // At least so long ago did the first of them begin, by the store's clock. 0 if there is none.
-  int64_t AgeOfFirstTry(const std::string& job_id,
+  int64_t AgeOfFirstTry(const std::string& job_id, uint64_t name,
                         const std::function<bool(const JobSpec&)>& is_same_job) const;
 
   // `name` is unique to the call. Leaves nothing if the job has ended, as after a pause or a slow write.

@@ -62,11 +62,12 @@ std::vector<VersionRead> VersionsRead(const Plan& plan) {
   std::vector<VersionRead> versions;
   for (const Snapshot* table : {&plan.queries(), &plan.base(), &plan.exclusions()}) {
     if (table->has_table_version() && table->table_format() == DELTA)
-      versions.push_back({table->spec().url(), table->table_version()});
+      versions.push_back({table->spec().url(), table->table_version(), !table->spec().has_version()});
   }
   if (const IndexInput* index = IndexWithLists(plan))
-    versions.push_back({plan.spec().index(), index->table().table_version()});
-  if (const auto version = IndexVersionToOpen(plan)) versions.push_back({plan.spec().index(), *version});
+    versions.push_back({plan.spec().index(), index->table().table_version(), true});
+  if (const auto version = IndexVersionToOpen(plan))
+    versions.push_back({plan.spec().index(), *version, true});
   if (plan.spec().kind() == JobSpec::INDEX && plan.pinned_version() >= 0)
     versions.push_back({plan.spec().out(), plan.pinned_version()});
   return versions;
@@ -77,13 +78,18 @@ bool MayLeaveNotes(const Plan& plan) {
          (!plan.spec().index().empty() || !VersionsRead(plan).empty());
 }
 
-void WriteReadingNotes(Store& store, const Plan& plan) {
+bool WriteReadingNotes(Store& store, const Plan& plan) {
+  bool are_in_time = true;
   TryForEach(plan, VersionsRead(plan), [&](const VersionRead& read) {
     if (!TakesNotes(store, read.table_url)) return;
     store.Put(
         std::format("{}/.version-{}-read-by-{}", FolderOfNotes(read.table_url), read.version, JobRunOf(plan)),
         RecordsName::Read(store, plan.state_url()).ToString());
+    // A clean-up reads the log before the notes.
+    if (read.was_latest && store.Stat(delta::LogFileUrl(read.table_url, read.version + 1)))
+      are_in_time = false;
   });
+  return are_in_time;
 }
 
 void DeleteReadingNotes(Store& store, const Plan& plan) {

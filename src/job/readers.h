@@ -15,6 +15,7 @@ namespace nearjoin {
 struct VersionRead {
   std::string table_url;
   int64_t version = 0;
+  bool was_latest = false;  // The job could as well have read a later one.
 };
 
 // Of Delta tables, an index included.
@@ -22,7 +23,8 @@ std::vector<VersionRead> VersionsRead(const Plan& plan);
 
 bool MayLeaveNotes(const Plan& plan);
 // Both try every table, and throw only a passing fault, since a job may read a table that it cannot write.
-void WriteReadingNotes(Store& store, const Plan& plan);
+// False if a version that was the latest no longer is, so that its note may have come too late.
+bool WriteReadingNotes(Store& store, const Plan& plan);
 void DeleteReadingNotes(Store& store, const Plan& plan);
 
 struct ReadingNote {

@@ -210,6 +210,11 @@ void KeepTurn(Store& store, Plan& draft, const RecordsName& records, const Plan&
   PutMarker(store, draft, records);
 }
 
+void RestoreMarker(Store& store, const Plan& plan) {
+  if (IsWithin(JobMarkerUrl(plan), plan.state_url()) && !store.Stat(JobMarkerUrl(plan)))
+    store.PutOnce(JobMarkerUrl(plan), ContentOfMarker(plan, {plan.state_url()}));
+}
+
 RecordsName RecordsInMarker(const std::string& content) {
   return RecordsName::Parse(content.substr(0, content.rfind(kTurnLabel)));
 }

@@ -60,6 +60,10 @@ void TakeTurn(Store& store, Plan& draft, const RecordsName& records, const Outpu
 // In place of TakeTurn, if an earlier draft of the same command has taken one.
 void KeepTurn(Store& store, Plan& draft, const RecordsName& records, const Plan& earlier);
 
+// Of a file's job without a cluster, whose marker lies among the records that hold its id and its turn. It is
+// written again if it is missing.
+void RestoreMarker(Store& store, const Plan& plan);
+
 // The records in which a marker's job is, or would have been.
 RecordsName RecordsInMarker(const std::string& content);
 // Whether those are the ones at this URL. Another machine may have others at the same path.

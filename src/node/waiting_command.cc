@@ -15,8 +15,8 @@
 #include "job/admission.h"
 #include "job/commit.h"
 #include "node/cluster_access.h"
+#include "plan/folders.h"
 #include "store/posix_files.h"
-#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -43,11 +43,8 @@ int64_t MicrosSinceBoot() {
   return absl::ToInt64Microseconds(absl::DurationFromTimespec(now));
 }
 
-// Links lead on even while their share is away.
 std::string NameOfJob(const std::string& job_id, JobSpec spec) {
-  std::vector<std::string> paths;
-  FaultOf([&] { paths = PathsAlongLinks(spec.out()); }, /*gives_up=*/true);
-  if (!paths.empty()) spec.set_out(paths.back());
+  FaultOf([&] { spec.set_out(EndOfLinks(spec.out())); }, /*gives_up=*/true);
   return job_id + " " + EssenceOf(spec);
 }
 

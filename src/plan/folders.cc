@@ -70,6 +70,11 @@ std::optional<std::string> OutputAround(const std::string& state_url) {
   return state_url.substr(0, slash + 1) + file.str(1);
 }
 
+std::string EndOfLinks(const std::string& url) {
+  const std::vector<std::string> paths = PathsAlongLinks(url);
+  return paths.empty() ? url : paths.back();
+}
+
 bool IsSamePlace(const std::string& one, const std::string& other) {
   if (!one.starts_with('/') || !other.starts_with('/') || one == other)
     return one == other && (one.starts_with('/') || IsS3(one));

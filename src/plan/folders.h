@@ -27,6 +27,8 @@ inline constexpr const char* kWorkingFolder = "scratch";
 std::string LocalStateUrl(const JobSpec& spec);
 // The output whose records those are. Empty if no job without a cluster keeps any there.
 std::optional<std::string> OutputAround(const std::string& state_url);
+// The path after its last link, even if nothing is there.
+std::string EndOfLinks(const std::string& url);
 // By way of links. False for anything but two URLs.
 bool IsSamePlace(const std::string& one, const std::string& other);
 std::string FileBehindLinks(const std::string& out);
@@ -37,8 +39,9 @@ inline constexpr const char* kRunsFolder = "runs";
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
 inline constexpr const char* kPlanName = "plan.json";
 // Has the records of commands that were put off. See Ledger::NoteTry.
+inline constexpr const char* kTriesFolder = "scratch/tries";
 inline std::string TriesFolder(const std::string& state_url, const std::string& job_id) {
-  return JobFile(state_url, job_id, kWorkingFolder) + "/tries";
+  return JobFile(state_url, job_id, kTriesFolder);
 }
 
 // Each generation of builds and each revision of the plan has its own two folders, since it cuts the work in

@@ -186,9 +186,22 @@ Future<Admission> ClientService::DraftAndAccept(const Pending& pending) {
 
   if (admission->is_draft) {
     admission->plan.set_accepted_us(runtime_.WallMicros());
-    admission = co_await Accept(admission->plan);
+    const Plan draft = std::move(admission->plan);
+    try {
+      admission = co_await Accept(draft);
+    } catch (const Error&) {
+      WithdrawNotes(draft);
+      throw;
+    }
+    if (!admission->is_new) WithdrawNotes(draft);
   }
   co_return std::move(*admission);
+}
+
+// Its plan may have landed all the same, and been found in the store.
+void ClientService::WithdrawNotes(const Plan& draft) {
+  const QueuedJob* job = queue_.Find(draft.job_id());
+  if (job == nullptr || JobRunOf(*job->plan) != JobRunOf(draft)) std::ignore = queue_.notes().Drop(draft);
 }
 
 Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
@@ -280,7 +293,6 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   const auto waiting = may_wait ? job->plan : nullptr;
   hooks_.on_queued();
   if (waiting) co_await summer_.Begin(waiting).Within(scope_.life());
-  co_await queue_.AwaitNotes(status.job_id()).Within(scope_.life());
   co_return status;
 }
 
@@ -306,7 +318,7 @@ ClientService::Pending ClientService::FirstCommand(Pending one) const {
 
 Future<Admission> ClientService::Draft(const Pending& pending) {
   const Request::Submit& submit = pending.submit;
-  for (;;) {
+  for (int drafts = 1;; ++drafts) {
     const Pending first = FirstCommand(pending);
     Submission submission{.job_id = submit.job_id(),
                           .spec = submit.spec(),
@@ -328,7 +340,9 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
     if (had_ended && (!admission || admission->is_draft))
       queue_.ForgetOtherRuns(submit.job_id(), std::nullopt);
     if (admission && admission->is_draft) {
-      if (FirstCommand(first).asked_at < first.asked_at) {
+      const bool has_notes = co_await queue_.notes().Precede(admission->plan).Within(scope_.life());
+      if (FirstCommand(first).asked_at < first.asked_at || (!has_notes && drafts < kTriesOfADraft)) {
+        WithdrawNotes(admission->plan);
         co_await opinions_.GiveUp(admission->plan).Within(scope_.life());
         continue;
       }

@@ -63,6 +63,7 @@ class ClientService {
   Future<Admission> DraftAndAccept(const Pending& pending);
   // Throws the refusal, unless an earlier try may still have the job accepted. The store then decides.
   Future<Admission> Refuse(const Pending& pending, Error refusal);
+  void WithdrawNotes(const Plan& draft);
   void NoteForestalled(const Admission& winner);
   // Of the commands that wait for this job's acceptance, the one that began first.
   Pending FirstCommand(Pending one) const;

@@ -232,7 +232,7 @@ Future<> JobQueue::Shelve(std::string job_id) {
   closed_.insert(job_id);
   closed_lately_.insert(job_id);
   for (const auto& wake : job.mapped().watchers) wake();
-  std::ignore = notes_.Drop(job_id);
+  std::ignore = notes_.Drop(*job.mapped().plan);
   co_await scope_.Succeeds(
       [ledger = Ledger(runtime_.store(), state_url_), job_id] { ledger.Dequeue(job_id); });
   closed_.erase(job_id);
@@ -243,7 +243,7 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending, bo
   jobs_.at(ending.job_id()).has_ending = true;
   jobs_.at(ending.job_id()).is_unknown = false;
   commits_.erase(ending.job_id());
-  const Future<> notes_are_gone = notes_.Drop(ending.job_id()).Within(scope_.life());
+  const Future<> notes_are_gone = notes_.Drop(*plan).Within(scope_.life());
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
   const bool is_committed = ending.state() == JobStatus::COMMITTED;

@@ -48,7 +48,6 @@ class JobQueue {
   std::map<std::string, QueuedJob>& jobs() { return jobs_; }
 
   QueuedJob& Add(Plan plan);
-  Future<> AwaitNotes(const std::string& job_id) { return notes_.AwaitNotes(job_id); }
   NoteKeeper& notes() { return notes_; }
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "job/readers.h"
+#include "plan/folders.h"
 #include "store/url.h"
 
 namespace nearjoin {
@@ -14,8 +15,8 @@ constexpr double kLongestPauseSeconds = 64 * kBeatSeconds;
 
 std::set<std::string> BucketsRead(const Plan& plan) {
   std::set<std::string> buckets;
-  for (const auto& [url, version] : VersionsRead(plan)) {
-    if (IsS3(url)) buckets.insert(BucketUrlOf(url));
+  for (const VersionRead& read : VersionsRead(plan)) {
+    if (IsS3(read.table_url)) buckets.insert(BucketUrlOf(read.table_url));
   }
   return buckets;
 }
@@ -23,43 +24,44 @@ std::set<std::string> BucketsRead(const Plan& plan) {
 }  // namespace
 
 Detached NoteKeeper::Keep(std::shared_ptr<const Plan> plan) {
-  if (!MayLeaveNotes(*plan)) co_return;
+  const std::string run = JobRunOf(*plan);
+  if (!MayLeaveNotes(*plan) || readers_.contains(run)) co_return;
   Line& line = lines_[BucketsRead(*plan)];
-  const auto change = [&](auto* function, bool is_urgent) {
-    return SucceedsInTurn(
-        line, [function, plan, &store = runtime_.store()] { function(store, *plan); }, is_urgent);
-  };
-  const auto reader = std::make_shared<Reader>();
-  readers_[plan->job_id()].reader = reader;
+  const auto reader = readers_[run].reader = std::make_shared<Reader>();
+  const auto are_in_time = std::make_shared<bool>(true);
+  const auto write = [=, &store = runtime_.store()] { *are_in_time = WriteReadingNotes(store, *plan); };
   co_await scope_.Sleep(0);  // A job that is taken up may prove to have ended.
   for (double pause = kBeatSeconds; !reader->has_ended; pause = std::min(2 * pause, kLongestPauseSeconds)) {
-    const bool is_settled = co_await change(WriteReadingNotes, !reader->has_tried);
-    reader->has_tried = true;
-    reader->on_tried();
+    const bool is_settled = co_await SucceedsInTurn(line, write, /*is_urgent=*/pause == kBeatSeconds);
+    reader->on_tried(*are_in_time);
     if (reader->has_ended) break;
     co_await scope_.Expect([&](const auto& wake) {
-      readers_.at(plan->job_id()).on_ended = wake;
+      readers_.at(run).on_ended = wake;
       if (!is_settled) scope_.After(pause, wake);
     });
   }
-  for (int tries = 0; tries < kTriesOfADeletion; ++tries) {
-    if (co_await change(DeleteReadingNotes, false)) break;
+  const auto erase = [plan, &store = runtime_.store()] { DeleteReadingNotes(store, *plan); };
+  // The run may be kept again meanwhile, if its plan lands late.
+  for (int tries = 0; tries < kTriesOfADeletion && !readers_.contains(run); ++tries) {
+    if (co_await SucceedsInTurn(line, erase, /*is_urgent=*/false)) break;
     co_await scope_.Sleep(kBeatSeconds * (1 << tries));
   }
   reader->on_deleted();
 }
 
-Future<> NoteKeeper::AwaitNotes(const std::string& job_id) {
-  return scope_.Expect([&](const auto& wake) {
-    const auto kept = readers_.find(job_id);
-    if (kept == readers_.end() || kept->second.reader->has_tried) return wake();
-    scope_.After(kWaitingAnswerSeconds, kept->second.reader->on_tried = wake);
+Future<bool> NoteKeeper::Precede(const Plan& draft) {
+  if (MayLeaveNotes(draft)) Keep(std::make_shared<const Plan>(draft));
+  return scope_.Expect<bool>([&](const auto& wake) {
+    const auto kept = readers_.find(JobRunOf(draft));
+    if (kept == readers_.end()) return wake(true);
+    kept->second.reader->on_tried = wake;
+    scope_.After(kShortDrainSeconds, [wake] { wake(true); });
   });
 }
 
-Future<> NoteKeeper::Drop(const std::string& job_id) {
+Future<> NoteKeeper::Drop(const Plan& plan) {
   return scope_.Expect([&](const auto& wake) {
-    const auto kept = readers_.extract(job_id);
+    const auto kept = readers_.extract(JobRunOf(plan));
     if (!kept) return wake();
     scope_.After(kLongDrainSeconds, kept.mapped().reader->on_deleted = wake);
     kept.mapped().reader->has_ended = true;

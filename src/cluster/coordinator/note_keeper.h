@@ -18,18 +18,18 @@ class NoteKeeper {
  public:
   explicit NoteKeeper(Runtime& runtime) : runtime_(runtime) {}
 
-  // Until Drop, it tries again after each passing fault.
+  // Until Drop, it tries again after each passing fault. A run is kept only once.
   Detached Keep(std::shared_ptr<const Plan> plan);
-  // Ends after the first try, or after a moment.
-  Future<> AwaitNotes(const std::string& job_id);
+  // Keep, for a draft. Ends after the first try, or after a while. False if the draft should be made again,
+  // since a version that it reads was replaced before its note was there.
+  Future<bool> Precede(const Plan& draft);
   // Ends once the notes are deleted, or after a while. What stays is left to `clean`.
-  Future<> Drop(const std::string& job_id);
+  Future<> Drop(const Plan& plan);
 
  private:
   struct Reader {
-    bool has_tried = false;
     bool has_ended = false;
-    Future<>::Promise on_tried;
+    Future<bool>::Promise on_tried;
     Future<>::Promise on_deleted;
   };
 
@@ -48,7 +48,7 @@ class NoteKeeper {
   Future<bool> SucceedsInTurn(Line& line, std::function<void()> work, bool is_urgent);
 
   Runtime& runtime_;
-  std::map<std::string, Kept> readers_;
+  std::map<std::string, Kept> readers_;  // By run.
   std::map<std::set<std::string>, Line> lines_;
   Scope scope_{runtime_};
 };

@@ -5,6 +5,7 @@ import subprocess
 import threading
 
 import pytest
+from defects import Before, pausing_after, restart_with
 from harness import INPUT, wait_until
 from minio import Minio
 from s3_front import s3_front
@@ -180,3 +181,22 @@ def test_clean_does_not_advise_deleting_a_note_that_it_may_not_read(nearjoin, ta
     warning = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert "cannot be read" in warning
     assert "gone for good" not in warning
+
+
+def test_a_version_that_is_cleaned_before_its_note_is_there_fails_no_job(
+    nearjoin, start_cluster, join, table, tmp_path
+):
+    cluster = start_cluster(1, *SMALL)
+    (leader,) = cluster.coordinators
+    restart_with(cluster, leader, env=pausing_after(Before("*-read-by-*"), tmp_path))
+    reading = [*join, "--exclude", table, "--out", tmp_path / "out", "--cluster", cluster.file]
+    submit = nearjoin.start(*reading, *WAITING, "--patience", 100)
+    assert os.waitid(os.P_PID, leader["pid"], os.WSTOPPED | os.WNOWAIT)
+    nearjoin.run(*join, "--out", table)
+    nearjoin.run(*CLEAN, table)
+    cluster.resume(leader)
+    assert submit.wait(60) == 0
+
+    cluster.add_worker()
+    assert nearjoin.json("wait", "night", "--cluster", cluster.file)["exclude_version"] == 1
+    wait_until(lambda: not notes_in(table))

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from defects import flipping
 from deltalake import DeltaTable
-from harness import CANCELLED, wait_until
+from harness import CANCELLED, INPUT, wait_until
 
 AT_ONCE = ["--retention", "0s", "--delete"]
 
@@ -174,3 +174,11 @@ def test_clean_frees_the_file_that_a_killed_job_was_putting_together(nearjoin, s
     nearjoin.run("clean", "--out", out, *AT_ONCE)
     assert not temporary.exists()
     assert pq.read_table(out).num_rows == 50
+
+
+def test_records_that_are_not_there_do_not_pass_for_an_empty_queue(nearjoin, small_tables):
+    for k in 1, 2:
+        nearjoin.run("join", *small_tables, "-k", k, "--out", "out")
+    refusal = nearjoin.run("clean", "--out", "out", "--state", "mistyped", *AT_ONCE, code=INPUT)
+    assert "no job records" in refusal.stderr
+    assert rows_in("out", 0) == 50

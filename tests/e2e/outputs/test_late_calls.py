@@ -34,8 +34,7 @@ def writes(exchange, suffix):
     return exchange.command == "PUT" and exchange.path.partition("?")[0].endswith(suffix)
 
 
-@pytest.mark.parametrize("file_stays", [True, False])
-def test_a_late_plan_holds_up_no_retry(nearjoin, minio, small_tables, file_stays):
+def test_a_late_plan_does_not_stand_for_the_next_run(nearjoin, minio, small_tables):
     out, plans = f"{minio.new_bucket()}/out.parquet", []
 
     def note_plans(exchange):
@@ -48,12 +47,9 @@ def test_a_late_plan_holds_up_no_retry(nearjoin, minio, small_tables, file_stays
         nearjoin.run(*join, "-k", 1, env=env)
     plan = out.replace("out.parquet", ".out.parquet.nearjoin/jobs/night/plan.json")
     minio.client.put_object(**key(plan), Body=plans[0])
-    if not file_stays:
-        minio.client.delete_object(**key(out))  # Then only the plan has the id.
-    nearjoin.run(*join, "-k", 2, env=minio.env, code=USAGE)
-    nearjoin.run(*join, "-k", 1, env=minio.env)
-    assert read(minio, out).num_rows == 50
-    assert minio.client.list_objects_v2(Bucket=key(out)["Bucket"])["KeyCount"] == 1
+    minio.client.delete_object(**key(out))  # Its footer has the id.
+    nearjoin.run(*join, "-k", 2, env=minio.env)
+    assert read(minio, out).num_rows == 100
 
 
 def test_a_late_deletion_of_a_plan_loses_no_job(nearjoin, minio, start_cluster, small_tables, tmp_path):

@@ -149,6 +149,16 @@ def test_clean_spares_a_job_that_is_being_accepted(nearjoin, join, tmp_path, nam
 
 
 @pytest.mark.parametrize("name", ["out", "out.parquet"])
+def test_one_that_a_later_job_has_passed_is_superseded(nearjoin, join, tmp_path, name):
+    out = tmp_path / name
+    job = paused_after(nearjoin, Before("*/plan.json"), *join, out, *NIGHT)
+    nearjoin.run(*join, out, "-k", 2)
+    assert nearjoin.json("clean", "--out", out, "--retention", "0s", "--delete")["files"]
+    job.send_signal(signal.SIGCONT)
+    assert (job.wait(60), k_of(out)) == (SUPERSEDED, 2)
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
 def test_a_command_without_an_id_takes_no_earlier_turn(nearjoin, join, tmp_path, name):
     out = tmp_path / name
     killed_at(nearjoin, A_PART, *join, out, "-k", 1)
@@ -220,7 +230,10 @@ def test_so_has_one_from_another_machine_if_a_leader_heard_that(
 def test_a_cluster_knows_a_retry_by_another_spelling(nearjoin, cluster, join, linked):
     file, link = linked
     night = ["--job-id", "spelled-twice", "--cluster", cluster.file]
-    assert nearjoin.json(*join, link, *night)["run_id"] == nearjoin.json(*join, file, *night)["run_id"]
+    run_id = nearjoin.json(*join, link, *night)["run_id"]
+    assert nearjoin.json(*join, file, *night)["run_id"] == run_id
+    file.unlink()
+    assert nearjoin.json(*join, file, *night)["run_id"] == run_id
 
 
 def test_a_cluster_spares_a_namesake_in_other_records_at_its_path(nearjoin, start_cluster, join, tmp_path):
