@@ -54,14 +54,16 @@ bool HasLostItsPlan(Store& store, const Plan& plan) {
   return !stored || stored->find(JobRunOf(plan)) == std::string::npos;
 }
 
-// The records of a job without a cluster go with its table. A clean-up could then not tell later parts from
-// those of a table that is being restored. The marker alone also goes when another process commits the job.
+// If a table is deleted under a job, its later parts could not be told from those of a table that is being
+// restored. The marker alone also goes after a commit, but then the table has the job's records, or a log.
 void NoteLostMarker(Store& store, const Plan& plan) {
   const JobSpec& spec = plan.spec();
-  if (spec.single_file() || spec.has_iceberg() || plan.state_url() != LocalStateUrl(spec) ||
-      store.Stat(JobMarkerUrl(plan)) || !HasLostItsPlan(store, plan))
-    return;
-  store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker), "");
+  if (spec.single_file() || spec.has_iceberg() || store.Stat(JobMarkerUrl(plan))) return;
+  const bool is_lost = plan.state_url() == LocalStateUrl(spec)
+                           ? HasLostItsPlan(store, plan)
+                           : store.ListNames(std::format("{}/{}", spec.out(), delta::kLogFolder)).empty();
+  if (is_lost)
+    store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker), "");
 }
 
 }  // namespace
@@ -145,6 +147,7 @@ WrittenPart WritePart(Store& store, const Plan& plan, const std::string& name, c
     if (error.kind() == ErrorKind::kUnavailable) RequireDiskForFile(store, plan, part);
     throw;
   }
+  NoteLostMarker(store, plan);  // It may have gone during the write.
   return {std::move(part), Crc32(bytes)};
 }
 
