@@ -24,7 +24,7 @@ from nearjoin._iceberg.places import lacks_snapshots
 from nearjoin._iceberg.settings import with_keys_of_profile
 from nearjoin._iceberg.syncing import sync
 
-FORMAT_VERSIONS = (1, 2, 3)
+FORMAT_VERSIONS = (1, 2, 3, 4)
 RUN_NOTE = "nearjoinJobId"
 COMMITTED, DROPPED = "committed", "dropped"  # Any other mark is the claim of a registration.
 
