@@ -174,6 +174,11 @@ def hanging_disk(folder, switch):
     return _preloading("hanging_disk.cc", f"{switch}.so", f'-DFOLDER="{folder}"', f'-DSWITCH="{switch}"')
 
 
+def hanging_writes(folder, switch):
+    """An environment, in which writes to the folder's files hang while `switch` exists."""
+    return _preloading("hanging_writes.cc", f"{switch}.so", f'-DFOLDER="{folder}/"', f'-DSWITCH="{switch}"')
+
+
 def pausing_after(pattern, folder):
     """An environment, in which the first process to store a file whose path fits the pattern pauses.
 

@@ -41,6 +41,12 @@ def submit(cluster, *command):
     cluster.nearjoin.run(*command, "--cluster", cluster.file, "--detach")
 
 
+def await_workers(cluster):
+    """Returns once the leader knows how many are running."""
+    running = sum(map(cluster.is_running, cluster.workers))
+    wait_until(lambda: sum(worker["alive"] for worker in cluster.status()["workers"]) == running)
+
+
 def job_status(cluster, job="night"):
     return cluster.nearjoin.json("status", job, "--cluster", cluster.file)
 
@@ -49,9 +55,16 @@ def has_ended(status):
     return status["state"] not in ("queued", "running")
 
 
-def status_after(cluster):
-    """The job's status once it has ended, or counts as hung."""
-    deadline = time.monotonic() + HANG_SECONDS
-    while not has_ended(status := job_status(cluster)) and time.monotonic() < deadline:
+def status_after(cluster, condition=has_ended, seconds=HANG_SECONDS):
+    """The job's status once that meets the condition, or the job has ended or counts as hung."""
+    deadline = time.monotonic() + seconds
+    while True:
+        status = job_status(cluster)
+        if condition(status) or has_ended(status) or time.monotonic() > deadline:
+            return status
         time.sleep(0.05)
-    return status
+
+
+def has_scored(share):
+    """A condition for `status_after`."""
+    return lambda status: (status["activity"] or "").startswith("scoring") and status["progress"] > share
