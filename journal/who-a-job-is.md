@@ -41,9 +41,15 @@ stored a moment sooner.
 - A command with an id creates and deletes an empty file in its home, and for a cluster one in `/dev/shm`.
 - A command without an id starts over if another job for the same rows was accepted after its interrupted one.
 - A link that is pointed elsewhere names another output. A job that ends after that exits with 4, and its retry is new.
+- A tiny named `.parquet` job took 120, 110 and 117 ms, against 91, 103 and 111 ms with 0.4.0. That was on a crowded
+  machine, and includes the other changes to endings.
 - A killed draft leaves a marker of about 100 bytes for a week, unless the output is written again.
 
 ## What stays
 
 - A retry on another machine is new if no leader has answered the first command. No byte of that exists there.
 - A rerun without an id has its old turn towards a command that is still waiting to be accepted, and has left no marker.
+  To raise the turn is unsafe, since a paused process could store the verdict with the old one, by which `clean` would
+  call the parts superseded while the rerun publishes them. Never to resume would cost every interrupted join its work.
+  A new run that copies the parts would mend it, and was not built
+  (`tests/known_issues/test_rerun_beside_a_waiting_command.py`).
