@@ -470,7 +470,7 @@ Detached Scheduler::SaveProgress() {
 Detached Scheduler::CheckParts() {
   if (part_checks_) co_return;
   crew_.NoteAllDone();
-  const JobStatus status = Status();  // Scoring has ended, and the checks count as committing.
+  JobStatus status = Status();  // Scoring has ended, and the checks count as committing.
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
   const auto found = co_await scope_.Expect<PartChecks::Found>([&](const auto& done) {
@@ -481,6 +481,7 @@ Detached Scheduler::CheckParts() {
     });
   });
   if (!found) co_return scope_.After(0, hooks_.on_unseen_output);
+  crew_.Describe(*status.mutable_report());
   const std::vector<Task>& missing = *found;
   try {
     if (missing.empty()) co_return Propose(Success(plan_, *receipts, status));
