@@ -240,7 +240,7 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         return Recipe(name, "index", inputs, "delta", words)
 
     def approx() -> Option:
-        recall = ["--recall", "0.9", "--calibrate-on", ("quarter", "all")[seed % 2]]
+        recall = ["--recall", "0.9", "--calibrate-on", ("quarter", "all")[seed // 2 % 2]]
         return ["--approx", *rng.choice([["--nprobe", "2"], recall]), "--lists", "30"], {}
 
     def packed(kind: str, dims: int) -> Option:

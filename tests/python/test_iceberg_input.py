@@ -573,7 +573,9 @@ def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio, monkeypatc
             released.wait(TIMEOUT_SECONDS)
         exchange.pass_on()
 
+    # Most blocks wait for the first parts, and then need the stripe that only the dead worker had.
     job = {"out": f"{minio.new_bucket()}/out", "metric": "dot", "no_prune": True, "block_rows": 200}
+    job |= {"stripe_by": "chunks", "stripes": 4, "copies": 1}
     with s3_front(minio, hold_the_parts) as env:
         for name, value in env.items():
             monkeypatch.setenv(name, value)
@@ -588,6 +590,7 @@ def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio, monkeypatc
             result = nearjoin.wait(job_id, cluster)
         query_ids, base_ids, _ = result.to_numpy()
     assert result.report["workers_lost"] == 1
+    assert result.report["stripes_reloaded"] >= 1
     kept = base[live].astype(np.float64)
     nearest = [live[(part @ kept.T).argmax(axis=1)] for part in np.split(queries, 100)]
     np.testing.assert_array_equal(query_ids, np.arange(len(queries)))

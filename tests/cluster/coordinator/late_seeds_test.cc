@@ -29,7 +29,7 @@ TEST_F(LateSeeds, ATaskThatDepositsOnASlowStoreKeepsItsWorkers) {
   EXPECT_THAT(verdict.endings, testing::Contains("deposited answers"));
 }
 
-// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
+// Expected to fail: see the README. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeBroadcastLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunPinnedSeed(29256, 0x25e41ecd16a98cea).failure,
               testing::HasSubstr("a healthy core does not finish"));

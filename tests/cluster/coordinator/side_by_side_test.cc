@@ -5,32 +5,57 @@
 namespace nearjoin::sim {
 namespace {
 
-class SideBySideTest : public CoordinatorTest {
+class LongJobTest : public CoordinatorTest {
+ protected:
+  LongJobTest() { world.weather.compute_seconds = 1; }
+
+  // Each block is one tile.
+  void AcceptNight(int blocks, double predicted_seconds) {
+    Prepare(night, "/night", "/in/rows");
+    night.queries = {.url = "/in/many", .files = {{}}};
+    for (int id = 0; id < blocks; ++id) night.queries.files.front().push_back({.id = id, .vector = {1, 2}});
+    night.queries.Write(world.store);
+    night.spec.mutable_queries()->set_url(night.queries.url);
+    night.spec.mutable_tuning()->set_block_rows(1);
+    auditor.ExpectAnything(night);
+    auditor.NoteSubmit(night.id);
+    AcceptEdited(world, night, kWorkers, [&](Plan& plan) {
+      plan.mutable_layout()->set_most_workers(0);
+      plan.set_worker_bytes(uint64_t{1} << 30);
+      plan.mutable_steps()->rbegin()->set_task_seconds(predicted_seconds);
+    });
+  }
+
+  Job night{.id = "night"};
+};
+
+TEST_F(LongJobTest, AShortJobPassesOneThatOnlyItsPaceShowsToBeLong) {
+  AcceptNight(/*blocks=*/2000, /*predicted_seconds=*/1e-3);
+  world.timeline.RunFor(20);
+  Submit();
+  EXPECT_TRUE(CommitsWithin(15));
+  world.timeline.RunFor(120);
+  EXPECT_FALSE(auditor.Published(night.id));
+}
+
+class SideBySideTest : public LongJobTest {
  protected:
   SideBySideTest() {
-    world.weather.compute_seconds = 1;
     world.around_write = [this](const Address& writer, const std::string& url) {
       while (workers.contains(writer) && url.ends_with(".pq") &&
              held.contains(url.substr(0, url.find('/', 1))))
         world.at(writer).process->Sleep(1);
     };
-    // A job that only waited for its parts would give way, and one whose pairs were all scored would be
-    // short.
+    // A job that only waited for its parts would give way.
     for (const Address& worker : workers) {
       world.at(worker).defects.tamper = [](Message& message) {
         if (!message.heartbeat().plan_id().starts_with("night")) return;
         Clocks& clocks = *message.mutable_heartbeat()->mutable_clocks();
         clocks.set_computing(clocks.seconds());
-        message.mutable_heartbeat()->mutable_counters()->clear_pairs();
       };
     }
-    Prepare(night, "/night", "/in/rows");
-    auditor.NoteSubmit(night.id);
-    AcceptEdited(world, night, kWorkers, [](Plan& plan) {
-      plan.mutable_layout()->set_most_workers(0);
-      plan.set_worker_bytes(uint64_t{1} << 30);
-      plan.mutable_steps()->rbegin()->set_task_seconds(1e6);
-    });
+    // Most of its blocks are not scored until the first ones have written their parts.
+    AcceptNight(/*blocks=*/120, /*predicted_seconds=*/1e6);
     world.timeline.RunFor(3);
   }
   ~SideBySideTest() override { world.CrashAll(); }  // The nodes point to the members.
@@ -80,7 +105,6 @@ class SideBySideTest : public CoordinatorTest {
 
   int min_workers = 0;
   std::set<Address> spoiled;
-  Job night{.id = "night"};
   std::set<std::string> held{"/night"};  // The outputs whose parts cannot be finished.
 };
 

@@ -9,7 +9,7 @@ import polars as pl
 import pytest
 from defects import A_LOG_ENTRY, A_PART, Before, paused_after, withdraw_a_first_job
 from deltalake import DeltaTable
-from harness import INPUT
+from harness import CANCELLED, INPUT
 
 
 @pytest.fixture
@@ -303,7 +303,7 @@ def test_a_first_job_that_clean_gave_up_spoils_no_trimmed_log(nearjoin, small_ta
     for file in out.glob("_delta_log/*"):
         os.utime(file, (file.stat().st_mtime - 60,) * 2)
     job.send_signal(signal.SIGCONT)
-    assert job.wait(60) != 0
+    assert job.wait(60) == CANCELLED
     assert "day=paused" in entry(tmp_path, 0).read_text()
 
     night("c")

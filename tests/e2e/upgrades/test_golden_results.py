@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 import pytest
-from oracle import make_table, write_inputs
+from oracle import make_table, read_table, write_inputs
 
 JOINS = {
     "exact": (32, []),
@@ -28,15 +28,30 @@ DIGESTS[9] = DIGESTS[8] | {"long vectors": "f86a664e9ca4654c"}
 DIGESTS[10] = DIGESTS[9]
 
 
-@pytest.mark.parametrize("name", JOINS)
-def test_an_answer_changes_only_with_the_generation(nearjoin, tmp_path, name):
+def run_join(nearjoin, folder, name):
+    """Returns its queries and its base."""
     dims, options = JOINS[name]
     # Integers and NumPy's frozen generator give the same rows everywhere.
     draw = np.random.RandomState(1).randint
     rows = (draw(-9, 10, (30_000, 6)) @ draw(-9, 10, (6, dims)) + draw(-40, 41, (30_000, dims))).astype("f4")
-    nearjoin.run(
-        *write_inputs(tmp_path, make_table(rows[20_000:]), make_table(rows[:20_000])), "-k", 3, *options
-    )
+    tables = rows[20_000:], rows[:20_000]
+    nearjoin.run(*write_inputs(folder, *map(make_table, tables)), "-k", 3, *options)
+    return tables
+
+
+@pytest.mark.parametrize("name", JOINS)
+def test_an_answer_changes_only_with_the_generation(nearjoin, tmp_path, name):
+    run_join(nearjoin, tmp_path, name)
     (plan,) = (tmp_path / "out").rglob("plan.json")
     generation = json.loads(plan.read_text())["format_version"]
     assert nearjoin.json("digest", tmp_path / "out")["digest"] == DIGESTS[generation].get(name)
+
+
+@pytest.mark.parametrize("name", ["recall", "long vectors"])
+def test_a_pinned_answer_has_the_recall_that_it_asked_for(nearjoin, tmp_path, name):
+    queries, base = run_join(nearjoin, tmp_path, name)
+    base = base / np.linalg.norm(base, axis=1, keepdims=True)
+    exact = np.concatenate([np.argpartition(part @ base.T, -3)[:, -3:] for part in np.split(queries, 20)])
+    found = read_table(tmp_path / "out")
+    hits = exact[found["query_id"].to_numpy()] == found["base_id"].to_numpy()[:, None]
+    assert hits.sum() / exact.size >= 0.8
