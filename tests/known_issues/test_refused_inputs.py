@@ -3,6 +3,7 @@
 import json
 
 import duckdb
+import pyarrow.parquet as pq
 import pytest
 from minio import REGION, Minio
 from open_bugs import known_issue, setting_up
@@ -70,3 +71,21 @@ def test_aws_region_outranks_the_default_region(nearjoin, small_tables, tmp_path
         env |= {"AWS_DEFAULT_REGION": "eu-north-1" if trigger else REGION}
         nearjoin.run("join", *small_tables, "--out", f"{minio.new_bucket()}/out", env=env)
     assert regions[0] == REGION
+
+
+@known_issue("a file is opened though its folder rules it out")
+def test_a_failing_file_of_another_partition_holds_no_job_up(nearjoin, small_tables, tmp_path, trigger):
+    def fail_monday(exchange):
+        if trigger and "monday/" in exchange.path:
+            return exchange.refuse(500, "InternalError")
+        return exchange.pass_on()
+
+    with setting_up(), Minio(tmp_path / "minio") as minio, s3_front(minio, fail_monday) as env:
+        bucket = minio.new_bucket()
+        pq.write_table(make_table(noise(10, 8)), file := tmp_path / "0.parquet")
+        for day in ("monday", "tuesday"):
+            minio.client.upload_file(file, bucket.removeprefix("s3://"), f"base/day={day}/0.parquet")
+        join = ["join", *small_tables[:2], "--base", f"{bucket}/base", "--base-where", "day = 'tuesday'"]
+        join += ["--out", tmp_path / "out", "--patience", 2 if trigger else 60]
+        ended = nearjoin.run(*join, env=env, code=None)
+    assert ended.returncode == 0, ended.stderr

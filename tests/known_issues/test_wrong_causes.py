@@ -19,7 +19,7 @@ def test_an_output_that_links_to_nothing_is_refused(nearjoin, small_tables, tmp_
     assert ended.returncode in (USAGE, INPUT), ended.stderr
 
 
-@known_issue("the error is that of the last coordinator that was asked", strict=False)
+@known_issue("beside a standby, the error says that nobody leads", strict=False)
 def test_a_join_with_little_patience_says_what_it_waited_for(
     nearjoin, start_cluster, small_tables, tmp_path, trigger
 ):
