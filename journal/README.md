@@ -64,7 +64,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX on text, and at the full size](text-at-full-size.md)
 - [Blocks with thousands of tiles](thousands-of-tiles.md)
 - [APPROX: a dense tile on local axes lost to the sieve](dense-tile.md)
-- [APPROX: the rule from a quarter](rule-from-a-quarter.md)
+- [APPROX: the rule from a quarter](rule-from-a-quarter.md) †
 - [Generated data that is like text embeddings](text-like-data.md)
 
 ## Indexes
@@ -87,12 +87,15 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [An output over many nights, and checks in parts](many-nights.md) †
 - [Vectors as they are stored](packed-vectors.md) (`--vector-type`)
 - [Fields of structs, and IN a list](fields-and-lists.md)
-- [One table of marks for managed folders](managed-folders.md)
+- [One table of marks for managed folders](managed-folders.md) †
+- [What files alone can tell of a table](what-files-alone-can-tell.md)
 - [Checksums: a chain from the footer to each page](checksums.md)
 
 ## Endings, and the checks of saved work
 
-- [One verdict ends each job](verdict.md)
+- [One verdict ends each job](verdict.md) †
+- [A job is known by its output and its first try](who-a-job-is.md)
+- [One ending for tables and files](one-ending.md)
 - [What proves each deletion and each ending](deletions-and-endings.md) †
 - [Checking saved work by its content](saved-work.md)
 - [Holding an index to its base's rows](index-row-sums.md)
@@ -106,7 +109,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Where Amazon's S3 differs from MinIO](amazon-s3.md)
 - [Every call to the store ends](store-deadline.md)
 - [One slow shard: wait for it, and ask nothing twice](slow-shard.md)
-- [One identity for a job](one-identity.md) (who signs its requests, and one list of passing faults)
+- [One identity for a job](one-identity.md) † (who signs its requests, and one list of passing faults)
 
 ## Python and other schedulers
 

@@ -5,24 +5,24 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 
 | Cause | Entries |
 |---|---|
-| [An ending was guessed](#an-ending-was-guessed) | 19 |
-| [Files were deleted without proof, or never](#files-were-deleted-without-proof-or-never) | 25 |
+| [An ending was guessed](#an-ending-was-guessed) | 24 |
+| [Files were deleted without proof, or never](#files-were-deleted-without-proof-or-never) | 29 |
 | [A call landed late](#a-call-landed-late) | 15 |
-| [A job's place or id was known only to one process](#a-jobs-place-or-id-was-known-only-to-one-process) | 31 |
-| [One node's view passed for the truth](#one-nodes-view-passed-for-the-truth) | 17 |
-| [A wait had no end, or held up others](#a-wait-had-no-end-or-held-up-others) | 28 |
+| [A job's place or id was known only to one process](#a-jobs-place-or-id-was-known-only-to-one-process) | 36 |
+| [One node's view passed for the truth](#one-nodes-view-passed-for-the-truth) | 19 |
+| [A wait had no end, or held up others](#a-wait-had-no-end-or-held-up-others) | 31 |
 | [The wrong worker was blamed, or given the work](#the-wrong-worker-was-blamed-or-given-the-work) | 31 |
-| [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 14 |
-| [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 9 |
-| [A shortcut or a sample misled the search](#a-shortcut-or-a-sample-misled-the-search) | 17 |
-| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 17 |
-| [A value changed on its way between types](#a-value-changed-on-its-way-between-types) | 32 |
+| [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 16 |
+| [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 10 |
+| [A shortcut or a sample misled the search](#a-shortcut-or-a-sample-misled-the-search) | 18 |
+| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 21 |
+| [A value changed on its way between types](#a-value-changed-on-its-way-between-types) | 40 |
 | [A table's partitions had different types](#a-tables-partitions-had-different-types) | 12 |
-| [Another library was trusted](#another-library-was-trusted) | 29 |
+| [Another library was trusted](#another-library-was-trusted) | 32 |
 | [S3's settings or replies were misread](#s3s-settings-or-replies-were-misread) | 13 |
-| [Memory or another resource was not counted](#memory-or-another-resource-was-not-counted) | 49 |
+| [Memory or another resource was not counted](#memory-or-another-resource-was-not-counted) | 50 |
 | [An upgrade met what an earlier version left](#an-upgrade-met-what-an-earlier-version-left) | 6 |
-| [A report, a hint, a check or the manual was wrong](#a-report-a-hint-a-check-or-the-manual-was-wrong) | 28 |
+| [A report, a hint, a check or the manual was wrong](#a-report-a-hint-a-check-or-the-manual-was-wrong) | 32 |
 | [The build, a launcher or a test was at fault](#the-build-a-launcher-or-a-test-was-at-fault) | 14 |
 
 ## An ending was guessed
@@ -30,6 +30,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 The records and the output could disagree, and absence counted as proof. [One verdict](../verdict.md) now decides.
 
 - [A job could be reported as failed, and its `.parquet` file land later](late-file-after-a-failure.md) (overruled)
+- [A job started a new log in a table that was being restored](new-log-in-a-half-restored-table.md)
 - [A job that had decided to commit could not end once its table was deleted](deleted-folder-holds-a-decided-job.md) (overruled)
 - [A job that had lost its notes was still cancelled, and then published](half-deleted-side-folder-hid-an-upload.md) (overruled)
 - [A job that had lost its side folder was cancelled, and then published](lost-side-folder-hid-an-upload.md) (overruled)
@@ -42,10 +43,14 @@ The records and the output could disagree, and absence counted as proof. [One ve
 - [A superseded job failed with "another process ran the same job"](superseded-job-was-told-as-overtaken.md)
 - [A table that was moved passed for deleted](moved-table-passed-for-deleted.md) (overruled)
 - [A table's first job could be neither committed nor withdrawn](first-job-could-not-be-withdrawn.md) (overruled)
+- [After its snapshot had expired, a committed job heard other endings](an-expired-snapshot-changed-a-jobs-ending.md)
 - [An upload that could never land held up its job and the `cancel`](refused-upload-held-a-cancel.md) (overruled)
 - [Ctrl-C told of an interruption, and the job committed](interrupted-job-had-committed.md)
 - [Endings that rested on a bare mount point](endings-on-bare-mount-points.md) (overruled)
 - [Five faults around the end of a call](python-endings.md)
+- [Parts that followed a table's deletion kept other jobs from its folder](parts-after-a-deletion-blocked-a-table.md)
+- [Some jobs stayed unknown for good](jobs-that-could-not-end.md)
+- [Two commands with one id heard different endings](twins-heard-two-endings.md)
 - [`cancel` could not tell a restore from a restart, or a deletion from an absent share](restore-or-restart.md) (overruled)
 - [`cancel` waited for a silent output after a takeover, or just before the commit](cancel-waited-for-the-output.md) (overruled)
 
@@ -70,6 +75,9 @@ Each deletion now needs a record that proves it safe, by the rules of [the verdi
 - [Progress and probes stayed after their job had ended](stray-progress-and-probes.md)
 - [The late parts of a job without a cluster stayed after its output was moved away](late-parts-stay.md)
 - [The rerun of a killed job left its side folder beside the `.parquet` file](rerun-left-a-side-folder.md)
+- [`clean` could delete a queued job's input before its note was there](note-came-after-the-acceptance.md)
+- [`clean` could not free the parts that had filled a disk](clean-could-not-cancel-on-a-full-disk.md)
+- [`clean` deleted the marker of a job that was being accepted](clean-took-a-live-draft.md)
 - [`clean` deleted what a job of an unknown cluster needed](clean-missed-unknown-clusters.md)
 - [`clean` deleted what a queued job needed](clean-missed-queued-readers.md)
 - [`clean` deleted what was needed](clean-deletes-what-is-needed.md)
@@ -77,6 +85,7 @@ Each deletion now needs a record that proves it safe, by the rules of [the verdi
 - [`clean` freed nothing in four cases, and a cancelled job's parts stayed](clean-freed-nothing.md)
 - [`clean` left the temporary file of a killed `.parquet` job](clean-leaves-a-killed-upload.md)
 - [`clean` took a committed job's parts during a restore](second-run-marked-committed-parts.md)
+- [`clean` took missing records for an empty queue](missing-records-passed-for-an-empty-queue.md)
 - [`generate` replaced a user's table](generate-replaces-a-table.md)
 
 ## A call landed late
@@ -105,6 +114,8 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 
 - [A cancel that raced a refusal gave one id two outcomes](cancel-raced-a-refusal.md)
 - [A clock's rate can swap two jobs across a takeover](clock-rate-across-leaders.md)
+- [A cluster deleted the marker of another cluster's job](marker-of-another-cluster.md)
+- [A command without an id took the turn of an interrupted job](rerun-took-an-old-turn.md)
 - [A job committed twice after an Iceberg table's data path changed](iceberg-data-path-changed.md)
 - [A job followed a turn that was about to be corrected](turn-not-yet-corrected.md)
 - [A job for one file ended as superseded, or failed, when it should have committed](file-job-superseded-wrongly.md)
@@ -117,8 +128,10 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 - [A leader that was denied the store for a moment refused a sound job](brief-denial-refuses-a-waiting-job.md)
 - [A refusal did not always keep out an earlier try's plan](refusal-was-not-stored.md)
 - [A refusal was told a second after its cause had passed](refusal-waited-for-the-history.md)
+- [A retry after exit code 4 replaced a later result](retry-after-exit-code-4.md)
 - [A retry by another user, or with other addresses, lost its command's turn](retry-by-another-user.md)
 - [A retry in another container lost its command's turn](retry-in-another-container.md)
+- [A retry of a job for a linked file replaced a later result](retry-by-another-spelling.md)
 - [A second job took the id of one that waited for workers](id-of-a-waiting-job-was-taken.md)
 - [A submit that was held up on its way replaced a later job](submit-held-up-on-its-way.md)
 - [A takeover changed the queue](queue-changed-at-a-takeover.md)
@@ -126,6 +139,7 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 - [A waiting job that was submitted again replaced a later job's result](resubmitted-job-lost-its-turn.md)
 - [A waiting job without its client was lost in an outage of the store](waiting-job-was-lost-in-an-outage.md)
 - [An earlier job replaced a later one](earlier-job-replaced-a-later.md)
+- [An output forgot an id, or made up what it had forgotten](outputs-forgot-their-ids.md)
 - [Ctrl-C does not cancel a job on a cluster with no worker](ctrl-c-with-no-worker.md)
 - [Ctrl-C waited for ever for a job that it had halted](ctrl-c-waited-for-a-halted-job.md)
 - [Jobs that waited for workers ignored `--priority`](waiting-jobs-ignored-their-priority.md)
@@ -139,6 +153,8 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 
 A missing mount looks like an empty folder. [Other nodes are now asked](../coordinator-faults.md).
 
+- [A cluster committed a job on a bare mount point](commit-on-a-bare-mount-point.md)
+- [A cluster's nodes ignored the encryption that a catalog asks for](a-clusters-nodes-ignored-a-catalogs-encryption.md)
 - [A coordinator that lost its `--state` went on, on its own disk](coordinator-without-its-state.md)
 - [A job failed because its marker lay under a mount point](accepted-under-a-mount-point.md) (overruled in part)
 - [A leader that alone got status 503 from a bucket never yielded](leader-that-alone-gets-503.md)
@@ -173,12 +189,14 @@ A missing mount looks like an empty folder. [Other nodes are now asked](../coord
 - [A job whose base was silent held up the queue](silent-base-held-the-queue.md)
 - [A job whose output was silent could not be cancelled, and held up the queue](silent-output-held-the-queue.md)
 - [A leader whose share hung in an upload or a clean-up never yielded](leader-hung-in-an-upload-or-a-clean-up.md)
+- [A message of over 1 GiB hung its job](message-of-over-a-gibibyte.md)
 - [A reader's note held up its job, or did not protect it](reading-notes-held-up-jobs.md)
 - [A sound job waited for each queued job whose share hung](backlog-for-a-dead-share.md)
 - [A submit that hung on a share never ended, kept a sound standby out, and used up the leader's threads](submit-hung-on-the-leaders-share.md)
 - [A worker freed its scratch on the thread that sends its heartbeats](scratch-was-freed-on-the-loop.md)
 - [A worker whose share stopped answering in mid-job was not named](hung-share-was-not-named.md)
 - [An outage that had ended lengthened later deadlines](an-outage-lengthened-later-deadlines.md)
+- [An unknown ending passed the lead to and fro, and `wait` never exited](unknown-ending-passed-the-lead.md)
 - [An urgent job that once gave way waited out all others](urgent-job-lost-its-priority.md)
 - [Hundreds of waiting clients and a short pause stopped the queue](pings-stopped-the-queue.md)
 - [One job's output that was down or full held up every other job](output-outage-held-up-the-queue.md)
@@ -189,6 +207,7 @@ A missing mount looks like an empty folder. [Other nodes are now asked](../coord
 - [Read errors stalled the check of a job's parts](read-errors-stalled-the-check-of-parts.md)
 - [The lead changed every 30 s after each coordinator's share had hung once](hung-call-outlasted-its-mount.md)
 - [With a store that was silent at a job's start, the command said nothing for 152 s](silent-store-at-the-start.md)
+- [`status ID` put a cancelled job back in the queue](status-queued-a-job.md)
 
 ## The wrong worker was blamed, or given the work
 
@@ -238,9 +257,11 @@ It is now [checked by its content](../saved-work.md), and an index [by the sums 
 - [A negation in a narrower filter made a fresh index stale](a-negation-made-a-fresh-index-stale.md)
 - [A refresh dropped moved rows for good](refresh-dropped-moved-rows.md)
 - [A restored job took the receipts of a lost plan](receipts-of-a-lost-plan.md)
+- [A snapshot of an earlier release was trusted](snapshots-of-earlier-rules.md)
 - [A stale index counted as fresh, and a fresh one as stale](stale-index-counted-as-fresh.md)
 - [A worker joined pieces of two copies of a plan](pieces-of-two-plans.md)
 - [An option of 0 passed for no option](an-option-of-zero.md)
+- [Nothing showed that all blocks probed by one rule](no-receipt-named-its-rule.md)
 - [Queries got no rows through an index that had counted other rows](lists-counted-other-rows.md)
 - [The list of skipped rows had rows twice after a restore](skipped-rows-of-a-lost-plan.md)
 - [Two deals of the base had one name](two-deals-with-one-name.md)
@@ -253,6 +274,7 @@ See [the checksums](../checksums.md).
 - [A damaged `.parquet` result replaced a sound one](one-file-was-committed-unread.md)
 - [A damaged part was committed](damaged-parts-were-committed.md)
 - [A damaged record in a commit hangs the job and its `cancel`](damaged-record-in-a-commit.md)
+- [A part that was damaged after the outcome was committed](part-damaged-after-the-outcome.md)
 - [A queued job's damaged plan failed `cancel` and `clean`](damaged-plan-of-a-queued-job.md)
 - [A reported commit did not last, and half an entry stopped later jobs](commit-that-did-not-last.md)
 - [A restored index could not be built again](restored-index-without-manifest.md)
@@ -275,6 +297,7 @@ Each shortcut now meets each option in [a seeded search](../searching-for-wrong-
 - [Approximate rows depended on the plan under `score < X`](capped-bound-passed-for-proof.md)
 - [Rows far from the rest were put in the wrong lists](far-rows-in-the-wrong-lists.md)
 - [Small `--match-on` keys were approximated](small-key-passed-for-large.md)
+- [The rule from a quarter left whole clusters short of the recall](quarter-left-clusters-short.md)
 - [Wrong neighbours for sparse vectors](sparse-vectors-after-a-trial.md)
 - [Zero queries were only probed, and left out of the recall](zero-queries-in-the-recall.md)
 - [`--approx --match-on` approximated a small key](small-key-taken-for-large.md)
@@ -288,12 +311,16 @@ Links, globs and other tools' folders hide what belongs to a table. See [the tab
 - [A Delta partition passed for plain files under keys for it alone (partly open)](delta-partition-under-limited-keys.md)
 - [A Delta table's files passed for plain ones under limited keys, unless they were a partition](files-below-a-denied-log.md)
 - [A chain of links led through a Delta table](chains-of-links.md)
+- [A commit of Databricks was held against the wrong files](the-reach-of-databricks-commits.md)
+- [A glob matched an output's files by chance](globs-that-matched-by-chance.md)
 - [A glob of Delta partitions joined deleted rows under limited keys](a-glob-of-partitions-under-limited-keys.md)
 - [A glob took other files than a shell would](globs-took-other-files.md)
 - [A join beside a running Spark stream read a part of a committed batch](half-a-batch-of-a-running-stream.md)
 - [A partition `_day=2` was left out if it was a link to nothing](partition-with-an-underscore.md)
 - [A partition whose value ends in `.crc` was left out](partition-named-like-a-checksum.md)
+- [A self-join read two versions of its one table](a-self-join-of-two-versions.md)
 - [A stream's unseen log, a hint for both tables, and skipped rows in a key's size](siblings-of-unseen-inputs.md)
+- [Deleted rows were joined if the keys could not see the metadata](tables-behind-a-denial.md)
 - [Files and logs that could not be seen counted as absent](unseen-inputs-were-left-out.md)
 - [Files that a Spark stream had not committed were read](uncommitted-files-of-a-stream.md) (overruled in part)
 - [Files that others added to a Spark stream's folder were left out](other-files-in-a-streams-folder.md)
@@ -317,22 +344,30 @@ Casts, folder names and calendars each had cases that round, wrap or compare as 
 - [A filter went by a folder although a later file had a column of its name](namesake-in-a-later-file.md)
 - [A filter's constant decided whether values in a folder of nulls were refused](values-in-a-folder-of-nulls.md)
 - [A large decimal wrapped on its way into a partition's column](decimal-wrapped-in-a-partition.md)
+- [A null in a carried fixed-size list made an Iceberg result unreadable](null-list-lost-icebergs-field-ids.md)
 - [A required list of fixed size under a null struct was called damaged](required-fixed-list-under-a-null.md)
 - [A struct that was null in a whole row group was called damaged](null-struct-called-damaged.md)
 - [A struct's field became null if a file spelled it in another letter case](struct-fields-in-another-case.md)
+- [A table of one struct got positions for ids](positions-beside-a-field-of-ids.md)
 - [A value that its table's type could not hold was called damage](sound-files-called-damaged.md)
 - [A working folder whose name is not UTF-8](working-folder-not-utf8.md)
 - [An Iceberg output with two fields of one path failed at its commit](iceberg-fields-with-one-path.md)
 - [An index that carried a time of day could not be used](times-through-an-index.md)
+- [An unread key of a dict failed a job, and a warning named a deleted list](an-unread-key-of-a-dict.md)
 - [Carried nested columns got another row's values](carried-nested-columns.md)
+- [Categories and intervals were ordered by their bytes](orders-that-were-lost.md)
 - [Columns of only nulls, and positions in a check in parts, were refused](nulls-and-positions-were-refused.md)
 - [Dates and times in Spark's legacy calendar were shifted](legacy-calendar-of-spark.md)
 - [Folders were compared otherwise by `--where` than by keys](folders-had-several-typings.md)
+- [Lists of float16 went to an Iceberg table only once](narrow-lists-failed-in-an-iceberg-table.md)
 - [No decimal32 fitted into an int64 column](narrow-decimals-as-integers.md)
 - [One folder such as `NaN` changed which other rows matched](word-among-typed-folders.md)
 - [Partitions of an Iceberg output mixed units of time](iceberg-durations-of-two-units.md)
+- [Pickles of other protocols were scored](pickles-as-vectors.md)
 - [Python cut half floats to integers](half-floats-cut-to-integers.md)
+- [Python made up values, and scored ids as dims](python-made-up-values.md)
 - [Python refused a table whose maps held dictionaries](dictionaries-within-maps.md)
+- [Python's copies lost a field's order, and took a struct for bare vectors](pythons-copies-lost-orders-and-ids.md)
 - [The check of a folder against its files' column erred both ways](folder-beside-its-namesake.md)
 - [Times were cut to dates, and one time made two groups](times-in-folders.md)
 - [Two guesses that came with fixes](integer-folders-ordered-as-text.md)
@@ -361,12 +396,14 @@ A column of nulls gets its type late, and earlier files must then be converted.
 
 Streams ended early in silence, statistics were wrong, and conversions changed values.
 
+- [A Spark frame's strings were garbled, and a null struct beside a timestamp was refused](sparks-stream-declared-other-types.md)
 - [A filter dropped row groups whose null count was overstated](overstated-null-counts.md)
 - [A filter hid equality deletes, and two smaller gaps](python-guards-with-gaps.md)
 - [A filter trusted wrong bounds from polars](wrong-bounds-from-polars.md)
 - [A refreshed index was no ordinary table](index-deletion-vectors-by-default.md)
 - [A retry joined only the rest of a stream](python-retry-joined-the-rest-of-a-stream.md)
 - [A sorted Lance dataset lost and doubled rows](lance-was-read-in-pages.md)
+- [An Iceberg scan with `!=` on an added column lost the older rows](an-iceberg-filter-on-an-added-column.md)
 - [Ctrl-C in a DuckDB relation's query raised RuntimeError](duckdb-hid-a-ctrl-c.md)
 - [DuckDB's `BIGNUM` came back as its inner bytes](duckdb-bignum-as-bytes.md)
 - [Forks and nested calls broke Python's copies](python-forks-and-nested-calls.md)
@@ -374,6 +411,7 @@ Streams ended early in silence, statistics were wrong, and conversions changed v
 - [No job could commit after deltalake had checkpointed a deleted null partition](tombstone-of-a-null-partition.md)
 - [Only one class of spent stream was refused](python-took-other-spent-streams-for-empty.md)
 - [Ordinary files were refused](ordinary-files-were-refused.md)
+- [Other tools showed an index's hidden rows, or doubled its rows](other-tools-showed-an-indexs-hidden-rows.md)
 - [Python changed ids and values on their way](python-changed-values.md)
 - [Python changed packed vectors beside a row of floats, and in a series of objects](python-misread-packed-rows.md)
 - [Python closed the caller's DuckDB stream before it read it](python-closed-a-duckdb-stream.md)
@@ -454,6 +492,7 @@ Plans went by averages, and libraries hold more than they return.
 - [Python's memory grew with the width of a table's rows](python-batches-of-wide-rows.md)
 - [Reads had too little room for the pages of a struct or list](pages-of-structs-and-lists.md)
 - [Reads passed `--memory` before anything looked at their size](memory-of-pages-and-adjacent-rows.md)
+- [The merge of a quarter's answers took many times `--memory`](merge-of-a-quarter-past-memory.md)
 - [The tasks that open files left no room for the process](opening-tasks-left-no-room-for-the-process.md)
 - [The window of a decompressor was not counted](zstds-window-was-not-counted.md)
 - [Three seeds with a slow store did not end in time](small-base-was-read-for-each-row.md)
@@ -481,6 +520,7 @@ The job itself was right.
 - [A client that was paused gave up on a healthy cluster](paused-client-gave-up.md)
 - [A command whose output failed exited 0](failed-output-exits-0.md)
 - [A hint asked an index to carry two columns that it cannot hold together](hint-for-an-index-with-a-twin.md)
+- [A report left out a worker that sat out while the parts were checked](sat-out-during-the-check-of-parts.md)
 - [An ended job vanished from `status` after a takeover](ended-job-vanished-from-status.md)
 - [An index's hints did not work, and two joins through one passed `--memory`](hints-and-memory-of-joins-through-an-index.md)
 - [Options were misread in silence](options-misread.md)
@@ -492,6 +532,7 @@ The job itself was right.
 - [The hint for missing ids renumbered both tables](hint-renumbered-both-tables.md)
 - [The list of skipped rows left out `row` for a file's first row](skipped-row-zero.md)
 - [The manual's backup failed the jobs that were reading an index](backup-lost-the-times.md)
+- [The manual's backup held a verdict without its parts, and its restore on S3 left files out](the-manuals-backup-and-restore.md)
 - [The manual's backup on S3 failed the unfinished jobs that read an index](backup-in-parts-on-s3.md)
 - [The shorter manual dropped promises, and disagreed with itself](promises-dropped-from-the-manual.md)
 - [The status page answered a write with 400 or 404, by when its body came](page-answered-by-the-timing-of-a-body.md)
@@ -500,11 +541,13 @@ The job itself was right.
 - [`digest` told equal rows apart, and took other rows for equal](digest-of-nulls-and-decimals.md)
 - [`files` listed files that were gone](files-of-a-cleaned-version.md)
 - [`recall --partition` counted the exact result's other partitions](recall-of-a-partition.md)
+- [`recall` gave 1.0 for a night that the exact table lacked](recall-of-a-missing-partition.md)
 - [`status` and the metrics misled after a takeover](status-after-a-takeover.md)
 - [`status` showed an ended job as running](ended-job-shown-as-running.md)
 - [`status`, the metrics and the sample alert missed failures](monitoring-missed-failed-nights.md)
 - [`verify` called a right night wrong when it lacked the job's record](verify-without-the-record.md)
 - [`verify` passed wrong results, and failed right ones](verify-verdicts.md)
+- [`verify` passed wrong results, and refused a right one](verify-passed-wrong-results.md)
 - [`workers_lost` counted the whole fleet](cut-off-leader-counted-losses.md)
 
 ## The build, a launcher or a test was at fault
