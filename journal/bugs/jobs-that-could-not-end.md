@@ -8,6 +8,7 @@
 | A file's job that was cancelled after the backup of its records | The verdict went with the parts | A cluster's abort stays until `clean` |
 | A job whose small file on S3, or whose new table's log, was denied from the start | The rehearsal tried neither write | It begins an upload there, and drops it |
 | A job whose disk filled after its outcome | It frees nothing before its ending, which needs room | The rehearsal reserves that room |
+| A cancelled Iceberg job on a full disk, under a later leader | Its abort did not make room, as the others' do | It deletes its parts, which no catalog has while there is a marker and no offer |
 | A job with many files, restored to before its real plan. For a table it failed | Nothing made that plan again | Workers open the files again |
 | A running job whose table was made anew, under a later leader | That leader was no witness | A worker that comes with the plan is one |
 

@@ -11,6 +11,6 @@ with it. And a try read the history before the marker, which a twin deletes afte
 **Fix.** Such a process is a witness only if one folder has both its abort and its plan. A try that misses the marker reads the
 history again before it says "unknown". The error "another process ran the same job" is gone.
 
-**Tests.** `test_a_slower_twin_hears_the_commit_or_nothing`, and `FindsTwinsThatHearTwoEndings`.
+**Tests.** `test_a_slower_twin_hears_the_commit_or_nothing`, `TheSlowerHearsTheCommitWhereverItPauses`, and `FindsTwinsThatHearTwoEndings`.
 
 **Cost.** Without a cluster, a job whose table is dropped exits with 4 after its patience, where it exited with 3. Its late parts wait for `clean`.

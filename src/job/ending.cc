@@ -255,8 +255,7 @@ class Try {
 
   std::nullopt_t WriteVerdict(const Outcome& verdict) {
     const auto refusal = FaultOf([&] { output_->WriteVerdict(verdict); }, /*gives_up=*/true);
-    if (refusal && (read_.outcome != Word::kAbort || read_.kind == ending::Kind::kIceberg || verdict_))
-      throw Error(*refusal);
+    if (refusal && (read_.outcome != Word::kAbort || verdict_)) throw Error(*refusal);
     read_.parts = Parts::kUnchecked;
     ReadVerdictAndMarker();  // It may have landed all the same, and so may another's.
     read_.refuses_verdict = refusal.has_value();

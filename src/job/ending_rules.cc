@@ -43,8 +43,7 @@ Move NextMove(const Reading& read) {
   if (read.verdict == Word::kAbort) return kEndByVerdict;
   if (read.verdict == Word::kCommit) return UnderCommit(read);
   if (!read.has_marker) return WithoutOutput(read);
-  if (read.refuses_verdict)
-    return read.outcome == Word::kAbort && read.kind != Kind::kIceberg ? kDeleteParts : WithoutOutput(read);
+  if (read.refuses_verdict) return read.outcome == Word::kAbort ? kDeleteParts : WithoutOutput(read);
   // The run has never been published, and a full footer could not show that later.
   if (read.outcome == Word::kDamaged || read.history == Past::kOnlyLaterTurns) return kWriteAbort;
   if (read.outcome == Word::kAbort || read.history == Past::kLaterTurn) return kCopyOutcome;

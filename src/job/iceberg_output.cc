@@ -77,6 +77,9 @@ class IcebergOutput : public Output {
     store_.PutIfAbsent(ProposalUrl(), ToJson(proposal));
   }
 
+  // Only for a job that has its marker and no proposal, so that no catalog has them.
+  void DeleteParts() const override { store_.DeleteFolder(url_ + "/" + delta::DataFolder(JobRunOf(plan_))); }
+
   // No part goes, since only the catalog tells which are unused. The client finds them by the proposal.
   void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
     const auto withdraw = [&] {

@@ -68,7 +68,7 @@ class Output {
   // Shows what was staged to readers. False if the history must be read again to tell.
   virtual bool Publish() { return false; }
   virtual void Void(int64_t /*now_us*/) {}
-  virtual void DeleteParts() const {}
+  virtual void DeleteParts() const = 0;
   // Once the history has the run.
   virtual std::optional<int64_t> PublishedVersion() const { return std::nullopt; }
   // Takes that version back if its files have been deleted, and returns why.

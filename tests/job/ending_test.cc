@@ -284,6 +284,16 @@ TEST_F(EndingTest, WithoutAWitnessAnAbortMakesRoomForItsVerdict) {
   }
 }
 
+TEST_F(EndingTest, SoDoesThatOfAJobForAnIcebergTable) {
+  Submission submission = SubmissionOf("job", "/out/table.nearjoin-iceberg");
+  submission.spec.mutable_iceberg();
+  const Plan plan = Admit(store, submission, pool)->plan;
+  store.Put(store.taker_of_room = PartUrl(plan), "rows");
+  store.output_is_full = true;
+  EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::CANCELLED);
+  EXPECT_THAT(store.List(ProposalsFolder(plan)), SizeIs(1));
+}
+
 TEST_F(EndingTest, AFullFooterLeavesUnknownOnlyAJobThatMayHaveBeenInIt) {
   const Plan undecided = Admit(store, SubmissionOf("", "/files/out.parquet"), pool)->plan;
   const Plan decided = Submit("decided", "/files/out.parquet");

@@ -8,6 +8,7 @@
 #include "job/commit.h"
 #include "job/ending.h"
 #include "job/ledger.h"
+#include "plan/status.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "support/tables.h"
@@ -144,6 +145,28 @@ TEST(Twins, ACommandWhoseTwinCommitsBeforeItsPlanIsStoredIsNoSecondJob) {
   }
 }
 
+TEST(Twins, TheSlowerHearsTheCommitWhereverItPauses) {
+  for (int pause_at = 1;; ++pause_at) {
+    Commands commands;
+    SteppedStore& store = commands.store;
+    const Plan plan = Admit(store, commands.Request("night"), commands.pool)->plan;
+    bool has_paused = false;
+    store.during_pause = [&] { has_paused = commands.End(plan).state() == JobStatus::COMMITTED; };
+    std::tie(store.pause_at, store.is_counting) = std::pair(pause_at, true);
+    Outcome proposal;
+    (*proposal.mutable_status() = StatusOf(plan)).set_state(JobStatus::COMMITTED);
+    JobStatus heard;
+    const auto fault = FaultOf([&] { heard = Commit(store, plan, proposal, {}, commands.pool); }, true);
+    if (!has_paused) break;
+    // A passing fault is not told, and the next try goes on.
+    if (fault ||
+        (heard.state() == JobStatus::RUNNING && ToError(heard.failure()).kind() == ErrorKind::kUnavailable))
+      heard = Commit(store, plan, proposal, {}, commands.pool);
+    ASSERT_EQ(heard.state(), JobStatus::COMMITTED) << pause_at << ": " << heard.failure().message();
+    EXPECT_THAT(commands.Writers(), ElementsAre("night"));
+  }
+}
+
 // The plan of a second run, whose command is killed before it has read the footer again.
 Plan LeavePlan(Commands& commands) {
   const Plan late = Draft(commands.store, commands.Request("night"), commands.pool)->plan;
@@ -181,7 +204,8 @@ TEST(Twins, CleanTakesADeadDraftButNotAJobThatIsAcceptedWithItsIdMeanwhile) {
     store.now_ms = int64_t{8} * 24 * 3600 * 1000;
     store.during_pause = [&] { accepted = Admit(store, commands.Request("night"), commands.pool)->plan; };
     std::tie(store.pause_at, store.is_counting) = std::pair(pause_at, true);
-    Clean(store, {.out = commands.out, .retention_ms = 5, .now_ms = store.now_ms, .dry_run = false}, commands.pool);
+    Clean(store, {.out = commands.out, .retention_ms = 5, .now_ms = store.now_ms, .dry_run = false},
+          commands.pool);
     store.is_counting = false;
     if (!accepted) {
       EXPECT_FALSE(SeesOutput(store, dead));

@@ -8,7 +8,7 @@ import subprocess
 import defects
 import pyarrow.parquet as pq
 import pytest
-from defects import A_PART, THE_OUTCOME, THE_VERDICT, Before
+from defects import A_PART, THE_OUTCOME, THE_VERDICT
 from harness import CANCELLED, INPUT, UNAVAILABLE, wait_until
 from oracle import brute_force, make_table, read_rows, write_inputs
 from peaks import noise
@@ -133,7 +133,7 @@ def test_a_cancel_of_a_file_s_job_outlasts_a_restore_of_the_records(nearjoin, st
 
 @each_output
 @pytest.mark.parametrize("is_moved", [True, False], ids=["moved", "kept"])
-@pytest.mark.parametrize("pause", [A_PART, Before(THE_OUTCOME)], ids=["part", "outcome"])
+@pytest.mark.parametrize("pause", [A_PART, THE_OUTCOME], ids=["part", "outcome"])
 def test_a_slower_twin_hears_the_commit_or_nothing(nearjoin, tmp_path, name, is_moved, pause):
     join = [*join_to(tmp_path, name), *NIGHT, "--patience", 1]
     slower = defects.paused_after(nearjoin, pause, *join, "--json")

@@ -125,7 +125,7 @@ void Stepper::Meddle() {
     if (Has(kTwins) && state_.records.plan[0] != kNoRun) LoseRecords();
   } else if (state_.records.outcome[0] != Word::kNone && Strikes(kDamage)) {
     Say("the outcome of run 0 is damaged");
-    state_.records.outcome[0] = Word::kDamaged;
+    state_.runs[0].damaged_abort |= std::exchange(state_.records.outcome[0], Word::kDamaged) == Word::kAbort;
   } else if (is_idle && awaits_commit && Strikes(kLostParts)) {
     Say("a part of run 0 is damaged");
     files.parts = false;

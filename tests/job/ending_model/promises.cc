@@ -17,7 +17,8 @@ void Stepper::Tell(int run, Answer answer) {
 bool Stepper::MayStillCommit(int folder, int run) const {
   const Files& files = state_.folders[folder].of[run];
   const bool is_offered = world_.kind == Kind::kIceberg && files.verdict == Word::kCommit;
-  const bool will_abort = files.verdict == Word::kNone && state_.records.outcome[run] == Word::kAbort;
+  const bool will_abort = files.verdict == Word::kNone &&
+                          (state_.records.outcome[run] == Word::kAbort || state_.runs[run].damaged_abort);
   return (files.marker || is_offered) && !will_abort && files.verdict != Word::kAbort &&
          PastOf(state_.folders[folder], run) == Past::kNothing && state_.records.plan[JobOf(run)] == run &&
          state_.runs[run].told == Answer::kNone && state_.records.ending[run] != Answer::kCommitted;

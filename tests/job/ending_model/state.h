@@ -63,8 +63,9 @@ struct Run {
   uint8_t follows = kNoRun;  // The run that was accepted before its command began.
   Answer told = Answer::kNone;
   bool told_by_witness = false;
-  bool has_abort = false;   // It got that verdict.
-  bool is_expired = false;  // `clean` has judged it, and keeps no proof.
+  bool damaged_abort = false;  // Its outcome said so, and nobody can read it as anything else.
+  bool has_abort = false;      // It got that verdict.
+  bool is_expired = false;     // `clean` has judged it, and keeps no proof.
 };
 
 // Each is one call to a store.
