@@ -355,6 +355,11 @@ class Try {
   void CheckParts() {
     read_.parts = Parts::kUnfit;
     if (options_.gives_up) return;
+    try {
+      if (!verdict_ && TakeWholePlan()) return void(ReadAgain());
+    } catch (const DamagedRecord& damage) {
+      return NoteDamage(damage);  // Nothing could be published without the plan.
+    }
     fault_ = FaultOf([&] { read_.parts = Stage(verdict_.value_or(outcome_)); });
     if (fault_ && options_.counts == Faults::kNone) throw Error(*fault_);
     if (read_.parts == Parts::kUnchecked) return void(ReadAgain());
@@ -415,9 +420,11 @@ class Try {
   JobStatus UnlessOvertaken(JobStatus status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
     // If its records have gone with its ending, only the file still tells. One that was begun anew says
-    // nothing of another, in which the run may have been published.
+    // nothing of another, in which the run may have been published. But a command without an id that proposed
+    // no commit answers only for itself.
+    const bool is_its_own = !IsNamed(*plan_) && read_.outcome == Word::kAbort;
     const bool is_too_late = !HasEnded(status) && read_.history == Past::kLaterTurn &&
-                             output_->ContinuesPinned() && !output_->KeepsRecords();
+                             (is_its_own || output_->ContinuesPinned()) && !output_->KeepsRecords();
     return is_too_late && !ledger_.ReadPlan(status.job_id()) ? Superseded(outcome_.status()) : status;
   }
 

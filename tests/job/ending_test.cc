@@ -285,10 +285,9 @@ TEST_F(EndingTest, WithoutAWitnessAnAbortMakesRoomForItsVerdict) {
 }
 
 TEST_F(EndingTest, SoDoesThatOfAJobForAnIcebergTable) {
-  Submission submission = SubmissionOf("job", "/out/table.nearjoin-iceberg");
-  submission.spec.mutable_iceberg();
-  const Plan plan = Admit(store, submission, pool)->plan;
-  store.Put(store.taker_of_room = PartUrl(plan), "rows");
+  Plan plan = Submit("job");
+  plan.mutable_spec()->mutable_iceberg();
+  store.taker_of_room = PartUrl(plan);
   store.output_is_full = true;
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::CANCELLED);
   EXPECT_THAT(store.List(ProposalsFolder(plan)), SizeIs(1));

@@ -333,6 +333,8 @@ TEST_F(TakeoverTest, ACancelAtOnceVoidsAJobThatHasLostItsPartsAfterItsVerdict) {
   AddWorker("one more");
   RunUntil([&] { return !world.store.List(job.spec.out() + "/_data/.verdicts").empty(); });
   world.store.DeleteFolder(job.spec.out() + "/data");
+  // They would make the parts again.
+  for (const Address& worker : workers) world.Crash(worker);
   TakeOver();
   world.timeline.RunFor(1);
   Cancel(job);
