@@ -14,7 +14,7 @@ namespace nearjoin {
 // The format of each kind of record that has had only one.
 inline constexpr uint32_t kRecordVersion = 1;
 inline constexpr uint32_t kVerdictVersion = 3;
-inline constexpr uint32_t kStatusVersion = 3;  // Of the history, an ended job's copy and an offer.
+inline constexpr uint32_t kStatusVersion = 4;  // Of the history, an ended job's copy and an offer.
 inline constexpr uint32_t kEndingVersion = 5;  // Of an outcome and an ending.
 inline constexpr uint32_t kIndexVersion = 7;   // Of an index's manifest, and so of its lists.
 inline constexpr uint32_t kFirstUsableIndexVersion = 5;
