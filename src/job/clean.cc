@@ -201,7 +201,10 @@ class Records {
     if (!IsOlder(std::ranges::max(files, {}, &ObjectInfo::modified_ms).modified_ms, request_.retention_ms))
       return ending::Told::kNothing;
     if (const auto ending = EndingOfRun(run_id)) return ToldOf(ending);
-    const auto is_note = [](const ObjectInfo& file) { return file.url.ends_with(delta::kOrphanMarker); };
+    // A cluster's job names its records there, and only those can end it.
+    const auto is_note = [](const ObjectInfo& file) {
+      return file.url.ends_with(delta::kOrphanMarker) && file.size == 0;
+    };
     const bool is_orphan =
         std::ranges::any_of(files, is_note) && std::ranges::none_of(files, delta::IsJobMarker);
     return is_orphan ? ending::Told::kUncommitted : ending::Told::kNothing;

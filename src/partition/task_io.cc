@@ -59,11 +59,13 @@ bool HasLostItsPlan(Store& store, const Plan& plan) {
 void NoteLostMarker(Store& store, const Plan& plan) {
   const JobSpec& spec = plan.spec();
   if (spec.single_file() || spec.has_iceberg() || store.Stat(JobMarkerUrl(plan))) return;
-  const bool is_lost = plan.state_url() == LocalStateUrl(spec)
+  const bool is_local = plan.state_url() == LocalStateUrl(spec);
+  const bool is_lost = is_local
                            ? HasLostItsPlan(store, plan)
                            : store.ListNames(std::format("{}/{}", spec.out(), delta::kLogFolder)).empty();
-  if (is_lost)
-    store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker), "");
+  if (!is_lost) return;
+  store.Put(std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), delta::kOrphanMarker),
+            is_local ? "" : plan.state_url());
 }
 
 }  // namespace

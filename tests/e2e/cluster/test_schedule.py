@@ -124,7 +124,7 @@ def test_a_takeover_keeps_an_urgent_job_ahead_of_the_one_that_gave_way(
     wait_until(lambda: jobs_of(cluster)["long"]["queries_per_second"])
 
 
-def test_an_id_is_taken_until_its_records_are_gone(nearjoin, start_cluster, small_tables, tmp_path):
+def test_an_id_takes_other_options_only_once_its_records_are_gone(nearjoin, start_cluster, small_tables, tmp_path):
     state = tmp_path / "state"
     cluster = start_cluster(1, "--state", state)
     job = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file, "--job-id"]
@@ -132,8 +132,10 @@ def test_an_id_is_taken_until_its_records_are_gone(nearjoin, start_cluster, smal
     wait_until(lambda: not list((state / "queue").iterdir()))
     assert nearjoin.json("clean", "--state", state, "--retention", "0s", "--delete")["files"] == []
     assert nearjoin.json(*job, "first")["version"] == 0
+    assert "other options" in nearjoin.run(*job, "first", "-k", 1, code=USAGE).stderr
     shutil.rmtree(state / "jobs/first")
-    assert nearjoin.json(*job, "first")["version"] == 2
+    assert nearjoin.json(*job, "first")["version"] == 0
+    assert nearjoin.json(*job, "first", "-k", 1)["version"] == 2
     assert [job["version"] for job in cluster.status()["jobs"]] == [1, 2]
 
 
