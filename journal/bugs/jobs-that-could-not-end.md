@@ -12,6 +12,9 @@
 | A job with many files, restored to before its real plan. For a table it failed | Nothing made that plan again | Workers open the files again |
 | A running job whose table was made anew, under a later leader | That leader was no witness | A worker that comes with the plan is one |
 
+The simulator also found a superseded job that was "cancelled" after a restore: the verdict that `clean` wrote for it had only its
+failure. It now copies the whole ending.
+
 [The design](../one-ending.md) has the options, and the two cases that stay unknown.
 
 **Tests.** `test_interrupted_commits.py`, `test_a_job_whose_commit_is_denied_from_the_start_fails`, and

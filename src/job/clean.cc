@@ -102,7 +102,7 @@ bool WasReplacedSince(Store& store, const Plan& run, int64_t time_ms, Pool& pool
 // What the records say of a run that has files in the output.
 struct Account {
   ending::Told told = ending::Told::kNothing;
-  Failure failure;
+  JobStatus ending;
   bool is_dead_draft = false;
   int64_t pinned_version = -1;
 };
@@ -141,7 +141,7 @@ class Records {
     if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return {};
     const auto ending = ledger_.ReadEnding(*plan);
     return {.told = ToldOf(ending),
-            .failure = ending.value_or(JobStatus()).failure(),
+            .ending = ending.value_or(JobStatus()),
             .pinned_version = plan->pinned_version()};
   }
 
@@ -457,7 +457,7 @@ delta::Cleaning CleanTable(Store& store, const CleanRequest& request, const Acco
     if (account.is_dead_draft) return {.parts_go = true, .marker_goes = true};
     Plan run = BareRun(run_id, request.out);
     run.set_pinned_version(account.pinned_version);
-    return FateInTable(store, run, account.told, account.failure, log, writing);
+    return FateInTable(store, run, account.told, account.ending, log, writing);
   };
   std::optional<Files> spent;
   options.versions_in_use = [&] {

@@ -224,7 +224,7 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool, const JobStatus&
   // Parts that this node may not delete are left to a clean-up.
   FaultOf([&] {
     const auto held = HoldOutput(store, plan);
-    OpenOutput(*held, plan, store_pool)->DeleteLeftovers(ToldOf(ending), ending.failure());
+    OpenOutput(*held, plan, store_pool)->DeleteLeftovers(ToldOf(ending), ending);
   });
   if (IsIdInUseAgain(ledger, plan)) return;
   ledger.DeleteWorkingFiles(plan.job_id());

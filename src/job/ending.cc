@@ -193,8 +193,11 @@ class Try {
 
   // Without a cluster the records go with the output, or when a twin has ended the job. The plan goes first.
   Move NextMove() {
-    if (ending::NextMove(read_) == Move::kEndByOutcome &&
-        plan_->state_url() == LocalStateUrl(plan_->spec())) {
+    const Move move = ending::NextMove(read_);
+    const bool rests_on_outcome =
+        move == Move::kEndByOutcome ||
+        (!read_.has_marker && (move == Move::kEndByVerdict || move == Move::kEndSuperseded));
+    if (rests_on_outcome && plan_->state_url() == LocalStateUrl(plan_->spec())) {
       const Ledger ledger(held_ ? *held_ : store_, plan_->state_url());
       const auto stored = WordOf(ledger.ReadOutcome(*plan_)) == Word::kAbort
                               ? ledger.ReadPlan(plan_->job_id())
@@ -417,7 +420,7 @@ class Try {
   }
 
   // Another try may have ended the job and deleted its files, after which this one's own error would mislead.
-  JobStatus UnlessOvertaken(JobStatus status) const {
+  JobStatus UnlessOvertaken(const JobStatus& status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
     // If its records have gone with its ending, only the file still tells. One that was begun anew says
     // nothing of another, in which the run may have been published. But a command without an id that proposed

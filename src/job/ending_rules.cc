@@ -6,11 +6,11 @@ namespace {
 using enum Move;
 
 // Without the marker, the folder may be a successor that a late write has reached. An offer to commit is tied
-// to its table, and "abort" confirms an outcome that says the same.
+// to its table, and "abort" confirms an outcome that says the same, if no other can have been lost.
 bool VerdictCounts(const Reading& read) {
   if (read.has_marker) return true;
   if (read.kind == Kind::kIceberg && read.verdict == Word::kCommit) return true;
-  return read.outcome == Word::kAbort;
+  return read.outcome == Word::kAbort && read.has_records;
 }
 
 Move WithoutOutput(const Reading& read) {

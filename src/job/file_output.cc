@@ -208,7 +208,7 @@ class FileOutput : public Output {
 
   void DeleteParts() const override { store_.DeleteFolder(PartRoot(plan_) + "/" + PartFolder(plan_)); }
 
-  void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
+  void DeleteLeftovers(ending::Told told, const JobStatus& /*ending*/) const override {
     // Without a cluster, the records that a restore could take lie in this folder too.
     const ending::Proofs proofs =
         ending::ProofsFor({.kind = ending::Kind::kFile, .ending = told, .keeps_proof = KeepsRecords()});

@@ -81,7 +81,7 @@ class IcebergOutput : public Output {
   void DeleteParts() const override { store_.DeleteFolder(url_ + "/" + delta::DataFolder(JobRunOf(plan_))); }
 
   // No part goes, since only the catalog tells which are unused. The client finds them by the proposal.
-  void DeleteLeftovers(ending::Told told, const Failure& /*failure*/) const override {
+  void DeleteLeftovers(ending::Told told, const JobStatus& /*ending*/) const override {
     const auto withdraw = [&] {
       WriteVerdict({});
       return WordOf(ReadVerdict());

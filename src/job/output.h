@@ -75,7 +75,7 @@ class Output {
   virtual std::optional<Error> UndoIfVacuumed(int64_t /*now_us*/) const { return std::nullopt; }
 
   // Of a job that has ended. Deletes those of its files that the rules let go.
-  virtual void DeleteLeftovers(ending::Told told, const Failure& failure) const = 0;
+  virtual void DeleteLeftovers(ending::Told told, const JobStatus& ending) const = 0;
   // If not, the job's records are deleted when it ends, unless it has an id and did not commit.
   virtual bool KeepsRecords() const { return true; }
 };
@@ -97,8 +97,8 @@ Error LostOptionsError(const Plan& plan);
 // How a clean-up may write the verdict that a deletion needs.
 enum class Writing : uint8_t { kReal, kPretended, kBarred };
 // Judges a run's files in a table. `run` needs only its output, its id and the version that it pinned. A
-// verdict that is missing gets the `failure` with which the run has ended, if any.
-delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const Failure& failure,
+// verdict that is missing says what its `ending` does, if that is known.
+delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const JobStatus& ending,
                         const delta::State& log, Writing writing = Writing::kReal);
 
 // The store for one try at the plan's output, which then meets one and the same folder throughout.

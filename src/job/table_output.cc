@@ -164,9 +164,9 @@ class TableOutput : public Output {
     delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
 
-  void DeleteLeftovers(ending::Told told, const Failure& failure) const override {
+  void DeleteLeftovers(ending::Told told, const JobStatus& ending) const override {
     const auto judge = [&](const std::string& /*run_id*/, auto /*files*/, const delta::State& log) {
-      return FateInTable(store_, plan_, told, failure, log);
+      return FateInTable(store_, plan_, told, ending, log);
     };
     delta::DeleteLeftovers(store_, url_, JobRunOf(plan_), plan_.pinned_version(), judge, pool_);
   }
@@ -296,7 +296,7 @@ class TableOutput : public Output {
 
 }  // namespace
 
-delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const Failure& failure,
+delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const JobStatus& ending,
                         const delta::State& log, Writing writing) {
   delta::Publication job = IdentityOf(run);
   const auto read_verdict = [&] {
@@ -317,8 +317,9 @@ delta::Fate FateInTable(Store& store, const Plan& run, ending::Told told, const 
   seen.history = PastOf(delta::StandingOf(log, job));
   const ending::Proofs proofs = Prove(seen, [&] {
     if (writing == Writing::kPretended) return ending::Word::kAbort;
-    WriteVerdict(store, run,
-                 failure.message().empty() ? Cancelled(StatusOf(run)) : Failed(StatusOf(run), failure));
+    Outcome abort = Cancelled(StatusOf(run));
+    if (HasEnded(ending)) *abort.mutable_status() = ending;
+    WriteVerdict(store, run, abort);
     return read_verdict();
   });
   return {proofs.parts_go, proofs.unneeded_parts_go, proofs.marker_goes};

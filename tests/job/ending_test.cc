@@ -462,6 +462,25 @@ TEST_F(EndingTest, AVerdictThatComesAfterAFailureHasItsCause) {
   }
 }
 
+TEST_F(EndingTest, SoDoesOneThatComesAfterAJobWasSuperseded) {
+  const Plan plan = Submit("job");
+  JobStatus ending = StatusOf(plan);
+  ending.set_state(JobStatus::SUPERSEDED);
+  ledger.End(ending);
+  CleanAfter(1, 0);
+  LoseDecision("job");
+  EXPECT_EQ(FindOutcome(store, plan, pool).value().status().state(), JobStatus::SUPERSEDED);
+}
+
+TEST_F(EndingTest, AnAbortInATablesSuccessorEndsNoJobWhoseRecordsHaveGone) {
+  Submission submission = SubmissionOf("job");
+  submission.state_url = LocalStateUrl(submission.spec);
+  const Plan plan = Admit(store, submission, pool)->plan;
+  TakeAway("/out");
+  WriteVerdict(store, plan, Cancelled(StatusOf(plan)));  // As `clean` does for its late parts.
+  EXPECT_TRUE(Propose(plan, JobStatus::FAILED, kWitness).ending_is_unknown());
+}
+
 TEST_F(EndingTest, ADamagedEndingIsProvedAgain) {
   for (const auto state : {JobStatus::CANCELLED, JobStatus::COMMITTED}) {
     const Plan plan = Submit(std::string(JobStatus::State_Name(state)));

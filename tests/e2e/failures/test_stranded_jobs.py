@@ -266,6 +266,10 @@ def on_small_disk(cluster, disk, mebibytes):
     return inside
 
 
+def files_in(folder):
+    return sorted(name for _, _, names in os.walk(folder) for name in names)
+
+
 @needs_mounts
 def test_a_parquet_file_whose_disk_is_too_small_for_it_twice_fails(start_cluster, tmp_path):
     cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
@@ -276,7 +280,7 @@ def test_a_parquet_file_whose_disk_is_too_small_for_it_twice_fails(start_cluster
     ending = ending_of(cluster)
     assert ending["state"] == "failed"
     assert "its disk of 15 MiB" in json.dumps(ending["failure"])
-    wait_until(lambda: not list(inside.iterdir()))
+    wait_until(lambda: files_in(inside) == ["_verdict"])
 
 
 @needs_mounts
@@ -292,7 +296,7 @@ def test_a_parquet_file_whose_disk_is_too_small_for_its_parts_fails(
     ending = ending_of(cluster)
     assert ending["state"] == "failed"
     assert "its disk of 6 MiB" in json.dumps(ending["failure"])
-    wait_until(lambda: list(inside.iterdir()) == [inside / "other"])
+    wait_until(lambda: files_in(inside) == ["_verdict", "other"])
 
 
 @needs_mounts
