@@ -149,13 +149,18 @@ bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool ma
   const bool is_direct =
       caching_ == Caching::kCached && extent->offset <= stretch.begin && stretch.end <= end_of(*extent);
   char* out = is_direct ? &extent->bytes[stretch.begin - extent->offset] : buffer.data();
-  if (may_wait) {
-    file_->Read(stretch.begin, {out, Padded(stretch.size())});
-  } else if (!file_->ReadAtOnce(stretch.begin, {out, stretch.size()})) {
-    return false;
+  try {
+    if (may_wait) {
+      file_->Read(stretch.begin, {out, Padded(stretch.size())});
+    } else if (!file_->ReadAtOnce(stretch.begin, {out, stretch.size()})) {
+      return false;
+    }
+    scratch_.CountCall(stretch.size());
+    CheckBlocks(stretch.begin, {out, stretch.size()});
+  } catch (const Error&) {
+    ++scratch_.failed_reads_;
+    throw;
   }
-  scratch_.CountCall(stretch.size());
-  CheckBlocks(stretch.begin, {out, stretch.size()});
   for (; !is_direct && extent != extents.end() && extent->offset < stretch.end; ++extent) {
     const uint64_t begin = std::max(extent->offset, stretch.begin);
     const uint64_t end = std::min(end_of(*extent), stretch.end);

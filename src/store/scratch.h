@@ -34,6 +34,8 @@ class Scratch {
   uint64_t held_bytes() const { return held_bytes_; }
   // What the disk has done since the start. A small call counts as the bytes that a seek is worth.
   uint64_t effort_bytes() const { return effort_bytes_; }
+  // Those that met an error or a wrong checksum, since the start.
+  uint64_t failed_reads() const { return failed_reads_; }
   // Whether some thread is waiting for the disk.
   bool is_busy() const { return calls_ > 0; }
 
@@ -46,6 +48,7 @@ class Scratch {
   uint64_t most_bytes_;
   std::atomic<uint64_t> held_bytes_ = 0;
   std::atomic<uint64_t> effort_bytes_ = 0;
+  std::atomic<uint64_t> failed_reads_ = 0;
   std::atomic<uint32_t> calls_ = 0;
 };
 

@@ -85,26 +85,6 @@ def test_a_loss_on_kept_stripes_reads_only_part_of_the_base(nearjoin, start_clus
     assert warm["bytes_read"] <= cold["bytes_read"] / 2
 
 
-@known_issue("a worker keeps its stripes for the next job even if one has failed its checksum", strict=False)
-def test_a_damaged_kept_stripe_costs_its_worker_one_job(nearjoin, start_cluster, tmp_path, trigger):
-    with setting_up():
-        cluster = small_workers(start_cluster, tmp_path / "scratch")
-        join = write_inputs(
-            tmp_path, make_table(noise(500, 32, seed=1)), make_table(noise(50_000, 32)), row_group_size=5000
-        )
-        join += ["--force-scratch", "--no-prune", "--copies", 1]
-        join += ["--min-workers", 4, "--cluster", cluster.file]
-        nearjoin.run(*join)
-        with defects.damaging_scratch(cluster.workers[0], tmp_path / "scratch"):
-            time.sleep(0.2)
-            nearjoin.run(*join, code=None)
-        if not trigger:
-            defects.restart_with(cluster, cluster.workers[0])
-            await_workers(cluster)
-        report = nearjoin.json(*join, code=None)
-    assert report.get("sat_out") == []
-
-
 @known_issue("reads that go on excuse a write that hangs", strict=False)
 def test_a_worker_whose_scratch_takes_no_writes_holds_no_job_up(
     start_cluster, elevator_join, tmp_path, trigger

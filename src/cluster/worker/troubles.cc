@@ -16,6 +16,16 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
   Record(error, task);
 }
 
+bool Troubles::NoteAbsence(const Error& error) {
+  const double now = runtime_.Now();
+  absent_since_ = std::min(absent_since_, now);
+  if (now - absent_since_ >= kTakeOverStuckSeconds) return Note(error), false;
+  Note(Error(ErrorKind::kUnavailable, error.what(), error.hint()));
+  spell_.first_at = std::min(spell_.first_at, now - kLongTroubleSeconds - kBeatSeconds);
+  if (now == absent_since_) report_now_();
+  return true;
+}
+
 void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   const double now = runtime_.Now();
   if (error.kind() == ErrorKind::kUnavailable && !error.lacks_memory()) {

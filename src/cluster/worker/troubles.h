@@ -25,6 +25,9 @@ class Troubles {
   void Note(const Error& error, std::optional<TaskId> task = {});
   // Notes an error that says nothing about the worker's use to its peers.
   void NoteFailedTest(const Error& error) { Record(error, {}); }
+  // The job's files are not there. The worker sits out at once if others see them, but the error is a lasting
+  // one only once it has gone on for some seconds. False from then on.
+  bool NoteAbsence(const Error& error);
   void set_only_serves(bool only_serves) { fails_to_serve_ &= only_serves_ = only_serves; }
   // Reports that a task's product is lost or damaged. With no task, any product of the step may be. The
   // report lapses unless the call is repeated.
@@ -46,6 +49,7 @@ class Troubles {
   std::string trouble_;
   std::string logged_;
   Spell spell_;
+  double absent_since_ = INFINITY;
   std::map<std::pair<uint32_t, std::optional<uint32_t>>, double> wanted_at_;
   bool only_serves_ = false;
   bool fails_to_serve_ = false;

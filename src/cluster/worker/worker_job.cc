@@ -76,7 +76,16 @@ void WorkerJob::ReadPlan() {
     plan.mutable_heritage()->clear_finished();  // Only the leader needs them.
     return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
   };
-  scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());
+  scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), OnUnseenFiles(&WorkerJob::ReadPlan));
+}
+
+// A share may be away for a moment, so the worker looks again before it fails for good.
+Scope::OnError WorkerJob::OnUnseenFiles(void (WorkerJob::*look)()) {
+  return [this, look](const Error& error) {
+    if (error.kind() != ErrorKind::kInput) return context_.troubles.Note(error);
+    if (context_.troubles.NoteAbsence(error))
+      scope_.After(scope_.Jittered(kBeatSeconds), std::bind_front(look, this));
+  };
 }
 
 Detached WorkerJob::Begin(Batch packed_plan) {
@@ -124,6 +133,10 @@ Detached WorkerJob::CheckStores() {
         scope_.Jittered(static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond),
         go_on);
   });
+  LookAtStores();
+}
+
+void WorkerJob::LookAtStores() {
   const auto check = [&store = context_.runtime.store(), work = context_.work] {
     const std::string& state_url = work->plan().state_url();
     auto identity = IsS3(state_url) ? std::nullopt : store.Get(IdentityUrl(state_url));
@@ -131,12 +144,14 @@ Detached WorkerJob::CheckStores() {
     RequireEncryption(work->plan().spec().iceberg());
     return identity;
   };
-  const auto identity = co_await scope_.Persist(check, context_.OnError());
-  if (context_.plan().has_opening()) {
-    kept_.checked_plan_id = JobRunOf(context_.plan());
-    kept_.state_identity = identity;
-  }
-  OpenGate(identity);
+  const auto open = [this](const std::optional<std::string>& identity) {
+    if (context_.plan().has_opening()) {
+      kept_.checked_plan_id = JobRunOf(context_.plan());
+      kept_.state_identity = identity;
+    }
+    OpenGate(identity);
+  };
+  scope_.Persist(0, check, open, OnUnseenFiles(&WorkerJob::LookAtStores));
 }
 
 // A worker that loses the share later must neither report working files as missing, nor write them to its own
@@ -150,6 +165,8 @@ KeptStripes WorkerJob::Kept() const {
   KeptStripes kept =
       UsesStripes() ? KeptStripes{context_.plan().stripes_name(), relay_->ToKeep(), holder_->BuiltStripes()}
                     : kept_;
+  // The next job would meet the same damage.
+  if (context_.runtime.scratch().failed_reads() != failed_reads_at_start_) kept.stripes.clear();
   kept.troubled_job_run = JobRunOf(plan_id());
   kept.spell = context_.troubles.spell();
   return kept;

@@ -65,6 +65,8 @@ class WorkerJob {
   void ReadPlan();
   Detached Begin(Batch packed_plan);
   Detached CheckStores();
+  void LookAtStores();
+  Scope::OnError OnUnseenFiles(void (WorkerJob::*look)());
   void OpenGate(const std::optional<std::string>& state_identity);
   void Apply();
   bool HasRoomFor(TaskId task) const;
@@ -82,6 +84,7 @@ class WorkerJob {
   const double started_at_ = context_.runtime.Now();
   double seconds_to_begin_ = 0;
   const Runtime::CpuSeconds cpu_at_start_ = context_.runtime.Cpu();
+  const uint64_t failed_reads_at_start_ = context_.runtime.scratch().failed_reads();
   KeptStripes kept_;  // Until it has begun.
   Orders orders_;
   Relay plan_relay_;  // A thousand requests for the plan would overload the store.
