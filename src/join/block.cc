@@ -201,7 +201,8 @@ Role RoleOf(const Plan& plan, const Task& task, const Broadcasts& broadcasts, co
   }
   // The last whole saved answers, and then the last narrowed ones of each sweep.
   for (uint32_t step = number; StepAt(plan, step).resumes();) {
-    const Role::Share share = share_in(--step);
+    if (kind_of(--step) == Step::FETCH_COLUMNS) continue;
+    const Role::Share share = share_in(step);
     const bool is_last = role.carries.empty() || kind_of(role.carries.front()) != kind_of(step);
     if (share == Role::kWhole || (share == Role::kNarrowed && is_last))
       role.carries.insert(role.carries.begin(), step);

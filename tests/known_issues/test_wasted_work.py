@@ -4,7 +4,7 @@ import sys
 
 import numpy as np
 import pytest
-from defects import A_PART, killed_at, paused_after
+from defects import A_PART, killed_at
 from harness import USAGE
 from open_bugs import NIGHT, known_issue, setting_up
 from oracle import make_table, write_inputs
@@ -25,23 +25,6 @@ def test_a_large_k_under_a_threshold_and_a_rule_writes_few_files(nearjoin, tmp_p
         rows = make_table(noise(20_000, 8), shop=np.arange(20_000) // 10)
         usual, files = files_with(10), files_with(10_000 if trigger else "all")
     assert files <= 10 * usual
-
-
-@known_issue("no pass deletes the saved answers of the one before")
-def test_saved_answers_do_not_grow_with_the_passes(nearjoin, tmp_path, trigger):
-    def saved_bytes(passes):
-        join = write_inputs(
-            tmp_path, make_table(noise(1000, 8, seed=1)), make_table(noise(4000, 8)), f"{passes}"
-        )
-        job = paused_after(nearjoin, A_PART, *join, "--passes", passes, *MACHINE, "--memory", "300M")
-        job.kill()
-        job.wait()
-        return sum(file.stat().st_size for file in (tmp_path / f"{passes}").rglob("step-*"))
-
-    with setting_up():
-        usual, saved = saved_bytes(3), saved_bytes(30 if trigger else 4)
-        assert usual > 0
-    assert saved <= 3 * usual
 
 
 @known_issue("a task of a scan saves nothing once it has found 2 MiB")

@@ -60,12 +60,12 @@ Detached JobRunner::Start(bool is_just_opened) {
       std::format("job {} {}", job_.id(), saved.progress.receipts().empty() ? "starts" : "goes on"));
   scheduler_ = std::make_unique<Scheduler>(
       runtime_, *job_.plan, context_.roster, saved.progress,
-      Scheduler::Hooks{
-          .send_orders = context_.send_orders,
-          .note = context_.note,
-          .on_proposal = [this] { OnProposal(); },
-          .on_unseen_output = [this] { OnUnseenOutput(); },
-          .is_given = [this](const Address& worker) { return context_.is_given(job_, worker); }});
+      Scheduler::Hooks{.send_orders = context_.send_orders,
+                       .note = context_.note,
+                       .on_proposal = [this] { OnProposal(); },
+                       .on_unseen_output = [this] { OnUnseenOutput(); },
+                       .is_given = [this](const Address& worker) { return context_.is_given(job_, worker); },
+                       .is_being_planned = [this] { return job_.is_being_planned || job_.next_plan; }});
   scheduler_->Tick();
 }
 

@@ -165,6 +165,7 @@ void Scheduler::Hear(const Address& worker) {
   for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
   for (const Task& task : heartbeat.declined()) board_.LeasesOf(task.step()).Release(worker, task.index());
   for (const Want& want : heartbeat.wants()) {
+    if (!spent_answers_.IsHeeded(want, heartbeat)) continue;
     const uint32_t times_missing = board_.NoteWant(want, now);
     if (times_missing == 0) continue;
     hooks_.note(
@@ -203,7 +204,8 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   if (finished.receipt().has_refusal()) return Fail(finished.receipt().refusal());
   if (finished.receipt().has_amendment()) return void(amendment_ = finished.receipt().amendment());
   const TaskId task = TaskId::Of(finished.receipt().task());
-  if (!board_.receipts().contains(task)) {
+  const bool is_first = !board_.receipts().contains(task);
+  if (is_first) {
     spdlog::debug("{} finished task {} of step {}", worker, task.index, task.step);
     meter_.CountFinished(finished);
     suspects_.Acquit();
@@ -212,7 +214,9 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
     if (!finished.receipt().parts().empty()) writers_[task] = worker;
   }
   suspects_.Clear(task);
-  for (const Address& other : board_.Finish(worker, finished.receipt(), runtime_.Now())) {
+  const std::vector<Address> relieved = board_.Finish(worker, finished.receipt(), runtime_.Now());
+  if (is_first || !relieved.empty()) spent_answers_.NoteFinished(finished.receipt());
+  for (const Address& other : relieved) {
     lineup_.NoteEnd(other, runtime_.Now());
     changed_.insert(other);
   }
@@ -325,7 +329,7 @@ bool Scheduler::Grant(const Address& worker) {
   if (roster_.members().at(worker).latest.draining() || roster_.IsSuspected(worker)) return false;
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
-    if (!crew_.MayWorkAt(worker, number)) continue;
+    if (!crew_.MayWorkAt(worker, number) || spent_answers_.HoldsUp(number)) continue;
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
     // Every stripe needs rows of every reader, so the slowest would set the pace of the whole exchange.
     if (step.reads_input() && HeartbeatOf(worker).is_swamped()) continue;
@@ -412,10 +416,12 @@ void Scheduler::Dispatch() {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
     has_moved_on = true;
+    if (spent_answers_.SavesAnswers(step)) steps_to_save_ = std::max(steps_to_save_, step + 1);
     spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(),
                   budget_.bound());
   }
   if (has_moved_on) routes_.Hurry();
+  if (end_pause_ && steps_to_save_ > saved_steps_) scope_.After(0, std::exchange(end_pause_, nullptr));
   const std::set<Address>& crew = crew_.members();
   routes_.Publish(crew, board_, *placement_);
   changed_.merge(placement_->TakeChanged());
@@ -452,17 +458,27 @@ std::function<void()> Scheduler::Saving(bool gives_way) const {
 Detached Scheduler::SaveProgress() {
   unsaved_.mutable_report();
   for (double pause = kBeatSeconds;;) {
-    co_await scope_.Sleep(pause);
-    if (!unsaved_.has_report() && unsaved_.receipts().empty()) continue;
+    if (steps_to_save_ == saved_steps_) {
+      co_await scope_.Expect([&](const auto& wake) {
+        scope_.After(pause, wake);
+        end_pause_ = wake;
+      });
+      end_pause_ = nullptr;
+    }
+    if (!unsaved_.has_report() && unsaved_.receipts().empty() && steps_to_save_ == saved_steps_) continue;
+    saved_steps_ = steps_to_save_;
     pause =
         std::clamp(kUnsavedShareOfAge * Status().report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
     unsaved_.clear_report();
     const int receipts = unsaved_.receipts_size();
     co_await scope_.Insist(
         Saving(/*gives_way=*/false), [this, is_noted = std::make_shared<bool>()](const Error& error) {
+          spent_answers_.NoteUnsaved();
           if (!std::exchange(*is_noted, true))
             hooks_.note(std::format("the progress of job {} is not saved: {}", plan_.job_id(), error.what()));
         });
+    spent_answers_.NoteSaved({unsaved_.receipts().begin(), unsaved_.receipts().begin() + receipts},
+                             saved_steps_);
     unsaved_.mutable_receipts()->DeleteSubrange(0, receipts);
   }
 }

@@ -23,6 +23,7 @@
 #include "cluster/coordinator/placement.h"
 #include "cluster/coordinator/preferred_workers.h"
 #include "cluster/coordinator/route_book.h"
+#include "cluster/coordinator/spent_answers.h"
 #include "cluster/coordinator/store_budget.h"
 #include "cluster/coordinator/suspect_tasks.h"
 #include "cluster/coordinator/task_board.h"
@@ -41,6 +42,7 @@ class Scheduler {
     std::function<void()> on_unseen_output;
     // Whether the job may use this worker.
     std::function<bool(const Address&)> is_given = [](const Address& /*worker*/) { return true; };
+    std::function<bool()> is_being_planned = [] { return false; };
   };
 
   // The plan and the roster outlive it. It sends no orders before its first Tick.
@@ -99,7 +101,7 @@ class Scheduler {
   std::vector<TaskId> Trials() const;
   bool GrantWithoutRoom(const Address& worker, uint32_t step);
   uint32_t ReadsOf(const Address& worker) const;
-  // Stores the new receipts and the report every few seconds, for the leader that takes over.
+  // Stores the new receipts and the report every few seconds and after each pass, for the next leader.
   Detached SaveProgress();
   Detached CheckParts();
   void ShareChecks();
@@ -119,13 +121,17 @@ class Scheduler {
   Churn churn_{plan_};
   const std::unique_ptr<Placement> placement_;
   TaskBoard board_;
+  SpentAnswers spent_answers_{runtime_, plan_, board_, {hooks_.is_being_planned, [this] { Tick(); }}};
   StoreBudget budget_;
   SuspectTasks suspects_;
   Lineup lineup_;
   std::map<uint32_t, PreferredWorkers> preferred_;  // By step.
   RouteBook routes_;
   Progress unsaved_;
-  std::set<Address> changed_;  // Their orders may differ from the last ones sent.
+  uint32_t steps_to_save_ = 0;  // Up to the last finished one that saves answers.
+  uint32_t saved_steps_ = 0;
+  std::function<void()> end_pause_;  // Set during the pause between two savings.
+  std::set<Address> changed_;        // Their orders may differ from the last ones sent.
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
   bool are_most_idle_ = false;

@@ -36,6 +36,8 @@ class TaskBoard {
   // Something that it comes after, however far back, is being made again.
   bool IsStalled(uint32_t step) const { return stalled_[step]; }
   bool IsNeeded(uint32_t step) const { return needed_[step]; }
+  // It is open, or will be once the other blocks have ended their step.
+  bool IsDue(TaskId task) const { return leases_[task.step].IsOpen(task.index) || IsPutOff(task); }
   bool done() const { return std::ranges::count(finished_, false) == 0; }
   // The steps whose tasks can be leased now, in order.
   const std::vector<uint32_t>& active() const { return active_; }

@@ -84,7 +84,9 @@ void AddSweep(Plan& plan, Step::Kind kind, uint32_t blocks, std::initializer_lis
       kind == Step::SCORE && plan.heritage().has_first_pass() ? plan.heritage().first_pass() : held;
   for (uint32_t turn = kind == Step::FETCH_COLUMNS ? 1 : 0; turn < layout.passes(); ++turn) {
     const bool resumes = turn > 0 || kind == Step::PROBE_FURTHER;
-    if (resumes) plan.mutable_steps()->rbegin()->set_keeping(Step::IN_STORE);
+    // Fetching changes no answer, so all such steps take those of the last scoring.
+    if (resumes && StepAt(plan, NewestStep(plan)).kind() != Step::FETCH_COLUMNS)
+      plan.mutable_steps()->rbegin()->set_keeping(Step::IN_STORE);
     Step& step =
         resumes ? AddStep(plan, kind, blocks, {NewestStep(plan)}) : AddStep(plan, kind, blocks, after);
     step.set_pass((first + turn) % layout.passes());
@@ -153,7 +155,7 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const B
   const Plan& plan = work.plan();
   const Step& step = StepAt(plan, task.step());
   Yield yield;
-  if (IsResumed(plan, task.step())) {
+  if (IsResumed(plan, task.step()) && step.keeping() == Step::IN_STORE) {
     const Role role = RoleOf(work, task, broadcasts);
     yield = YieldOf(SavedAnswersOf(block, role));
     SavedAnswers& saved_answers = *yield.receipt.add_carries();
@@ -182,7 +184,7 @@ Yield CloseBlock(const Work& work, const Task& task, const Block& block, const B
   if (broadcasts.probing && step.kind() != Step::ANSWER_SAMPLE)
     yield.receipt.set_rule(NameOfRule(*broadcasts.probing));
   // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
-  const uint64_t handed_on = step.writes_result() && yield.make_product ? broadcasts.Deals() : 0;
+  const uint64_t handed_on = step.writes_result() && IsResumed(plan, task.step()) ? broadcasts.Deals() : 0;
   const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? broadcasts.Deals() : 0;
   yield.receipt.set_balance(yield.receipt.balance() + (handed_on - taken_over) * Hash(task.index()));
   return yield;
