@@ -15,3 +15,6 @@ saying what is meant, `OR status IS NULL` or `AND status IS NOT NULL`, is accept
 **Test.** `test_a_filter_on_an_added_column_gives_the_scans_rows_or_is_refused` in `tests/python/test_iceberg_input.py`.
 
 **Cost.** None, unless the filter names a column that an earlier schema lacks.
+
+**A second test** found that nearjoin's own results were then refused, since their manifests count no column. A file that no count vouches for
+now has its footer read (`test_a_filter_on_an_added_column_that_no_manifest_counts`).

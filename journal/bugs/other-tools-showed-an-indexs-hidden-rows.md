@@ -18,3 +18,5 @@ deltalake 1.5 can still misread such a table. It is valid, so no writer can mend
 `test_no_row_is_hidden_under_a_path_that_a_url_must_escape` in `tests/e2e/indexes/test_index_refresh.py`.
 
 **Cost.** Other tools, and 0.4.0, can change such an index only after `index --compact`. Refreshes under other paths write more.
+
+**A second test** found the same behind a link with a plain name, which deltalake resolves. The path is now judged with its links followed too.

@@ -20,3 +20,6 @@ of every type, and no stand-in for a missing row changes what the others mean.
 
 **Cost.** Other sequences, such as a subclass of `list`, are now refused with a hint. Matrices and Arrow's tables take
 the same path as before.
+
+**A second test** found that pandas' NaN for a missing packed vector was then refused, and that any list of text in a frame switched the check off.
+Both are mended, with the last two tests of `tests/python/test_frames.py`.

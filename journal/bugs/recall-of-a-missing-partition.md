@@ -16,3 +16,5 @@ if either table has several. `digest` refuses `--queries` for a deduplication.
 `tests/e2e/checks/test_verdicts.py`.
 
 **Cost.** None.
+
+**A second test** found a recall of 1 for a partition that a Delta writer had dropped. One without files now counts only if its job left no rows.

@@ -12,4 +12,7 @@ timestamps Python declared one itself, and Arrow's cast to it rejects the nulls 
 
 **Test.** `large strings` and `a null struct beside a timestamp` in `tests/python/test_spark_frames.py`.
 
-**Cost.** None. A carried timestamp in a `.parquet` result has the session's zone, and the same instant.
+**Cost.** None.
+
+**A second test** found that times then had the session's zone, so filters were refused and polars could not read `GMT+8`. They are labelled UTC again,
+without a cast (`timestamps` in that file).

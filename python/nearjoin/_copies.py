@@ -96,7 +96,12 @@ def _plain(kind: pa.DataType, decode: bool) -> pa.DataType:
     if pa.types.is_dictionary(kind):
         values = _plain(kind.value_type, decode)
         return values if decode else pa.dictionary(kind.index_type, values)
-    children = [kind.field(i).with_type(_plain(kind.field(i).type, decode)) for i in range(kind.num_fields)]
+    wide = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
+    return wide.get(kind.id, with_children(kind, lambda child: _plain(child, decode)))
+
+
+def with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
+    children = [kind.field(i).with_type(change(kind.field(i).type)) for i in range(kind.num_fields)]
     if pa.types.is_struct(kind):
         return pa.struct(children)
     if pa.types.is_fixed_size_list(kind):
@@ -105,4 +110,4 @@ def _plain(kind: pa.DataType, decode: bool) -> pa.DataType:
         return pa.map_(*children[0].type, keys_sorted=kind.keys_sorted)
     if pa.types.is_list(kind) or pa.types.is_large_list(kind):
         return (pa.list_ if pa.types.is_list(kind) else pa.large_list)(children[0])
-    return {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}.get(kind.id, kind)
+    return kind

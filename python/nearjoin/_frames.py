@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from nearjoin._bare_rows import element_types, is_numbered, is_pandas, refuse_changed_types
-from nearjoin._cells import has_integers, slicer
+from nearjoin._cells import slicer
 from nearjoin._copies import BATCH_ROWS, with_mark_of_order
 from nearjoin._errors import InputError
 
@@ -90,13 +90,20 @@ def require_bare_vectors(frame: Any, schema: pa.Schema, vector_column: str, vect
                 objects.setdefault(flat.name, cells)
                 fields.append(flat)
     named = [field for field in fields if field.name.lower() == wanted]
-    lists = [field for field in named or fields if hasattr(field.type, "value_type")]
-    for field in [field for field in lists if not has_integers(field.type)] or lists:
-        rows, element = list(objects.get(field.name, ())), field.type
-        while pa.types.is_list(element):
-            element = element.value_type
-        if pa.types.is_integer(element) or pa.types.is_floating(element):
-            refuse_changed_types(rows, element_types(rows), np.dtype(element.to_pandas_dtype()), vector_type)
+    lists = [(field, _element_of(field.type)) for field in named or fields if _is_list(field.type)]
+    floats = [each for each in lists if pa.types.is_floating(each[1])]
+    for field, element in floats or [each for each in lists if pa.types.is_integer(each[1])]:
+        # A bare float in place of a vector is pandas' NaN, which has become a null.
+        rows = [row for row in objects.get(field.name, ()) if not isinstance(row, float | np.floating)]
+        refuse_changed_types(rows, element_types(rows), np.dtype(element.to_pandas_dtype()), vector_type)
+
+
+def _element_of(kind: pa.DataType) -> pa.DataType:
+    return _element_of(kind.value_type) if _is_list(kind) else kind
+
+
+def _is_list(kind: pa.DataType) -> bool:
+    return hasattr(kind, "value_type") and not pa.types.is_dictionary(kind)
 
 
 def in_pieces(frame: Any, only: Collection[str]) -> Iterator[pa.Table]:

@@ -9,13 +9,14 @@ from importlib import import_module
 from itertools import chain
 from queue import SimpleQueue
 from threading import Thread
+from types import SimpleNamespace
 from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from nearjoin._copies import BATCH_ROWS, without_rows
+from nearjoin._copies import BATCH_ROWS, with_children, without_rows
 from nearjoin._frames import may_be_read
 
 READ_BUFFER_BYTES = 1 << 20
@@ -154,9 +155,25 @@ def _scan_spark(frame: Any) -> Iterator[pa.Table]:
     """Its batches tell their types. Its stream may declare others, which Arrow's C interface would trust."""
     batches = _own_batches(import_module("pyspark.sql.interchange")._get_arrow_array_partition_stream(frame))
     if (first := next(batches, None)) is not None:
-        return _in_pieces(first.schema, chain([first], batches))
+        schema = pa.schema(_in_utc(pa.struct(first.schema)))
+        return _in_pieces(schema, (_relabelled(batch, schema) for batch in chain([first], batches)))
     to_schema = import_module("pyspark.sql.pandas.types").to_arrow_schema
     return _in_pieces(to_schema(frame.schema, timezone="UTC"), ())
+
+
+def _in_utc(kind: pa.DataType) -> pa.DataType:
+    """Spark's times are instants, which its batches label with the session's zone."""
+    if pa.types.is_timestamp(kind) and kind.tz:
+        return pa.timestamp(kind.unit, "UTC")
+    return with_children(kind, _in_utc)
+
+
+def _relabelled(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
+    """A cast or a view would refuse the nulls that Spark puts below a null struct."""
+    if _in_utc(pa.struct(batch.schema)) != pa.struct(schema):
+        return batch
+    capsules = schema.__arrow_c_schema__(), batch.__arrow_c_array__()[1]
+    return pa.record_batch(SimpleNamespace(__arrow_c_array__=lambda _requested: capsules))
 
 
 def _own_batches(reader: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

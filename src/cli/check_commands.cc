@@ -12,6 +12,7 @@
 #include "delta/provenance.h"
 #include "plan/records.h"
 #include "plan/spec.h"
+#include "plan/status.h"
 #include "tools/digest.h"
 #include "tools/recorded_inputs.h"
 #include "tools/verify.h"
@@ -163,8 +164,10 @@ void RunVerify(VerifySettings& settings, Console& console) {
 // Sums over no rows prove nothing, unless a job has left none.
 tools::PinnedResult PinWritten(Store& store, const std::string& url, const OutputPartition& partition) {
   tools::PinnedResult result = tools::PinResult(store, url, partition);
-  if (!result.files().empty() || partition.key().empty() ||
-      delta::FindProvenance(store, url, partition.value()))
+  if (!result.files().empty() || partition.key().empty()) return result;
+  // It may have no rows only if its job left none.
+  auto job = delta::FindProvenance(store, url, partition.value()).value_or(delta::Provenance());
+  if (const auto report = ParseReport(job.notes["nearjoinReport"]); report && report->result_rows() == 0)
     return result;
   throw Error(ErrorKind::kInput,
               std::format("there is no result for {}={} at {}", partition.key(), partition.value(), url),

@@ -17,6 +17,7 @@
 #include "partition/row_weights.h"
 #include "partition/training.h"
 #include "plan/records.h"
+#include "store/url.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -165,7 +166,7 @@ void Economize(const Plan& plan, const StoredIndex& earlier, IndexPlan& index) {
   const double changed = static_cast<double>(std::max(index.new_rows(), index.dropped_rows())) /
                          std::max<double>(RowsToRead(plan.base()), 1);
   index.set_hides_rows((plan.spec().deletion_vectors() || AllowsDeletionVectors(earlier.table)) &&
-                       NeedsNoEscapes(plan.spec().out()));
+                       NeedsNoEscapes(plan.spec().out() + FollowLinks(plan.spec().out())));
   index.set_matches_rows(MatchingPays(plan.base(), index));
   index.set_keeps_lists(changed <= kMostUnsampledChange && earlier.manifest.drift() < 1);
   if (index.keeps_lists() && (changed > 0 || earlier.manifest.has_drift()))

@@ -170,3 +170,18 @@ def test_a_warning_names_no_list_of_skipped_rows_that_is_gone(tmp_path, caplog):
         nearjoin.join(QUERIES, np.where(BASE > 3, np.nan, BASE), invalid="skip", out=out)
         assert "invalid rows" in caplog.text
         assert ("listed in" in caplog.text) == (out is not None)
+
+
+def test_a_missing_packed_vector_may_be_pandas_nan():
+    bits = np.array([[1], [3]], np.uint8)
+    base = pd.DataFrame({"id": range(3)}).merge(
+        pd.DataFrame({"id": [0, 2], "vector": list(bits)}), how="left"
+    )
+    found = nearjoin.join(bits[:1], base, vector_type="bits", metric="hamming", invalid="skip")
+    assert found.to_arrow()["base_id"].to_pylist() == [0, 2]
+
+
+def test_a_list_of_text_hides_no_mix_of_16_bit_rows():
+    base = pd.DataFrame({"id": [0, 1], "emb": [np.array([7, 9], np.uint16), [0, 0]], "tags": [["a"]] * 2})
+    with pytest.raises(nearjoin.InputError, match="rows of integers beside"):
+        nearjoin.join([[1.0, 2.0]], base)

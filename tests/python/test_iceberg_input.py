@@ -213,6 +213,14 @@ def test_a_filter_on_an_added_column_gives_the_scans_rows_or_is_refused(tmp_path
         assert_reads(scan.select("id", "vector"), scan.to_arrow().select(["id"]))
 
 
+def test_a_filter_on_an_added_column_that_no_manifest_counts(tmp_path):
+    table = new_table(tmp_path, pa.schema([]))
+    nearjoin.join(ROWS[:30], QUERIES, k=1, query_columns=["vector", "shop"], out=table)
+    scan = table.refresh().scan("query_shop != 1")
+    found = nearjoin.join(scan, QUERIES, k=1, query_id_column="query_id", query_vector_column="query_vector")
+    assert sorted(found.to_arrow()["query_id"].to_pylist()) == [id_ for id_ in range(30) if id_ % 3 != 1]
+
+
 def test_a_scan_keeps_its_filter(tmp_path):
     numbers = pa.array(np.where(IDS % 5 == 0, np.nan, IDS % 5), mask=IDS % 5 == 4)
     words = pa.array(np.array(["a", "ab", "ab'c", "ac", "\ud7ffa", "\U0010ffffa", None], object)[IDS % 7])

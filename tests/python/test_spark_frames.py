@@ -22,6 +22,8 @@ base = base.selectExpr("*", "timestamp_seconds(id) AS at", "array(timestamp_seco
 rows = nearjoin.join([[0.0, 1.0]], base, base_columns=["at", "ats"]).to_arrow().to_pylist()
 assert [row["base_at"].timestamp() for row in rows] == [0, 1, 2]
 assert all(row["base_ats"] == [row["base_at"]] for row in rows)
+assert {str(time.tzinfo) for row in rows for time in [row["base_at"], *row["base_ats"]]} == {"UTC"}
+assert len(nearjoin.join([[0.0, 1.0]], base, base_where="at >= '1970-01-01 00:00:01'")) == 2
 """,
     "large strings": """
 spark.conf.set("spark.sql.execution.arrow.useLargeVarTypes", True)

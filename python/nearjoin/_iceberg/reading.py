@@ -2,15 +2,18 @@
 
 import base64
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from operator import methodcaller
 from typing import Any, NamedTuple
 
+import pyarrow.parquet as pq
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.expressions.visitors import bind, extract_field_ids
+from pyiceberg.io.pyarrow import pyarrow_to_schema
 from pyiceberg.table import DataScan
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import BinaryType, FixedType
+from pyiceberg.utils.concurrent import ExecutorFactory
 
 from nearjoin._errors import UsageError
 from nearjoin._iceberg.columns import declare, paths
@@ -107,9 +110,21 @@ def _refuse_unsure_nulls(scan: Any, files: Sequence[PlannedFile]) -> None:
             or not all(map(methodcaller("find_column_name", number), metadata.schemas))
         )
     }
-    counted = ({*(file.data.column_sizes or ()), *(file.data.value_counts or ())} for file in files)
-    for absent in {frozenset(may_be_absent - each) for each in counted} if may_be_absent else ():
-        if any(differs_without(test, some) for some in [absent, *([number] for number in absent)]):
+
+    def is_unsure(absent: Collection[int]) -> bool:
+        return any(differs_without(test, some) for some in [absent, *([number] for number in absent)])
+
+    def absent_from(file: PlannedFile) -> frozenset[int]:
+        absent = may_be_absent - {*(file.data.column_sizes or ()), *(file.data.value_counts or ())}
+        if is_unsure(absent):  # A manifest need not count any column.
+            with scan.io.new_input(file.data.file_path).open() as stream:
+                absent -= set(
+                    pyarrow_to_schema(pq.read_schema(stream), metadata.name_mapping(), True).field_ids
+                )
+        return frozenset(absent)
+
+    for absent in ExecutorFactory.get_or_create().map(absent_from, files) if is_unsure(may_be_absent) else ():
+        if is_unsure(absent):
             names = ", ".join(sorted(map(metadata.schema().find_column_name, absent)))
             raise UsageError(
                 f"a scan's filter passes nulls in {names} only in the files that lack the column",

@@ -175,6 +175,8 @@ def test_a_partition_that_no_job_wrote_passes_no_check(nearjoin):
     assert nearjoin.json("digest", "out", "--partition", "day=2")["result_rows"] == 0
     for check in ["recall", "out", "--exact", "exact"], ["digest", "exact"]:
         assert "no result for day=1" in nearjoin.run(*check, "--partition", "day=1", code=INPUT).stderr
+    DeltaTable("out").delete("day = '1'")
+    assert "no result for day=1" in nearjoin.run("digest", "out", "--partition", "day=1", code=INPUT).stderr
 
 
 def test_a_deduplication_has_no_ranks_to_check(nearjoin):

@@ -124,7 +124,9 @@ def test_a_takeover_keeps_an_urgent_job_ahead_of_the_one_that_gave_way(
     wait_until(lambda: jobs_of(cluster)["long"]["queries_per_second"])
 
 
-def test_an_id_takes_other_options_only_once_its_records_are_gone(nearjoin, start_cluster, small_tables, tmp_path):
+def test_an_id_takes_other_options_only_once_its_records_are_gone(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
     state = tmp_path / "state"
     cluster = start_cluster(1, "--state", state)
     job = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file, "--job-id"]

@@ -353,11 +353,15 @@ def test_a_refresh_mends_what_a_compaction_made_of_its_deletion_vectors(work):
     work.assert_exact_with_all_lists()
 
 
-@pytest.mark.parametrize("name", ["my index", "indéx", "index#1"])
+@pytest.mark.parametrize("name", ["my index", "indéx", "index#1", "behind a link"])
 def test_no_row_is_hidden_under_a_path_that_a_url_must_escape(work, name):
     """polars 2.2 would show such rows."""
     hide_ten_rows(work)
-    work.index = work.index.rename(work.index.with_name(name))
+    moved = work.index.rename(work.index.with_name(name))
+    if name == "behind a link":
+        work.index.symlink_to(moved)
+    else:
+        work.index = moved
     for build in work.build, lambda: hide_ten_rows(work):
         build()
         listed = work.nearjoin.run("files", work.index).stdout.splitlines()
