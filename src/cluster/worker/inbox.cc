@@ -17,6 +17,17 @@ constexpr uint64_t kSegmentsBehind = 3;
 constexpr uint64_t kBytesPerTile = 512;
 constexpr double kAbandonedSeconds = 60;  // For a tile batch's next piece.
 
+// The result may share the piece's buffers, so it holds the piece. Threads then part with those through a
+// count that our own code lowers, which ThreadSanitizer can follow.
+Batch PickFromShared(const Batch& piece, const std::vector<uint32_t>& picks) {
+  struct Share {
+    Batch piece;
+    Batch picked;  // It goes first.
+  };
+  const auto share = std::make_shared<const Share>(piece, Pick(piece, picks));
+  return {share, share->picked.get()};
+}
+
 }  // namespace
 
 Inbox::Held::~Held() {
@@ -81,7 +92,9 @@ std::shared_ptr<Inbox::Held> Inbox::Admit(const Address& owner, const TileBatchP
     tile_batch->other_bytes += sizeof(uint32_t) * subset.probe_lists_size();
   tile_batch->query_bytes =
       first.bytes() / queries * (context_.layout().inbox_on_scratch() ? visits : queries);
-  if (!takes_tile_batches || has_failed_ || !HasRoomFor(tile_batch->query_bytes, tile_batch->other_bytes)) {
+  const bool has_room = HasRoomFor(tile_batch->query_bytes, tile_batch->other_bytes);
+  NoteShortcut("full inbox", !has_room);
+  if (!takes_tile_batches || has_failed_ || !has_room) {
     TellOwners(context_.peers, &PeerMessage::mutable_decline, tile_batch->tickets);
     return nullptr;
   }
@@ -220,7 +233,8 @@ std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
       NoteShortcut("inbox on scratch", stretch.segment != nullptr);
       std::vector<uint32_t> written(stretch.count);
       std::iota(written.begin(), written.end(), stretch.first);
-      rows.push_back(stretch.segment ? stretch.segment->Read(written) : Pick(stretch.rows, stretch.picks));
+      rows.push_back(stretch.segment ? stretch.segment->Read(written)
+                                     : PickFromShared(stretch.rows, stretch.picks));
     }
     return TileInput{{Concatenate(rows)}, subset->probes, FloorsAt(subset->queries, *floors)};
   };
