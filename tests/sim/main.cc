@@ -48,6 +48,8 @@ int Measure(const Scale& scale, const std::string& only) {
                             {"all restart at 50%", Blow::kRestartWorkers, 0.5},
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
+                            {"one stutters from 25%", Blow::kStutteringWorker, 0.25},
+                            {"turns of 6 s from 25%", Blow::kPausesInTurn, 0.25},
                             {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25},
                             {"one has a third of a core", Blow::kThrottleWorker, 0},
                             {"the store is 10x slow", Blow::kSlowStore, 0}};
@@ -64,6 +66,7 @@ int Measure(const Scale& scale, const std::string& only) {
   for (auto& [name, blow, share, run] : trials) {
     if (blow == Blow::kKillQuarter || blow == Blow::kSilenceQuarter)
       run.failure = CheckLostQuarter(scale, run);
+    if (blow == Blow::kNone && scale.is_text) run.failure = CheckTextJob(run);
     if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(run);
   }
   std::cout << std::format(
@@ -83,6 +86,7 @@ int Measure(const Scale& scale, const std::string& only) {
         name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
         run.blocks_redone, run.counters.tasks_redone(), run.counters.stripes_reloaded(),
         run.shipped_bytes / 1e9, run.store_bytes / 1e9, run.slow_downs, run.failure);
+    std::cout << std::format("  {} tiles; {}\n", run.counters.tiles(), run.effort.ToString());
     for (const auto& [kind, count] : run.messages)
       std::cout << std::format("  {:8} for each worker: {}\n", count / scale.workers, kind);
     for (const Phase& phase : scale.probes ? run.timeline : std::vector<Phase>())
@@ -145,6 +149,8 @@ int main(int argc, char** argv) {
   measure->add_option("--base-rows", scale.base_rows)->check(CLI::PositiveNumber);
   measure->add_option("--dims", scale.dims)->check(CLI::PositiveNumber);
   measure->add_flag("--approx", scale.probes, "Queries probe, and some stripes are hot");
+  measure->add_flag("--text", scale.is_text,
+                    "The shape of the full text job, whose size follows the workers");
   measure->add_option("--most-chunks", scale.most_chunks, "Fewer and larger ones are quicker to simulate");
   measure->add_option("--at", scale.blow_seconds, "Every loss comes so many seconds after the submit");
   measure->add_option_function<uint32_t>("--stripes",
@@ -175,7 +181,7 @@ int main(int argc, char** argv) {
 
   CLI11_PARSE(app, argc, argv);
   if (!*replay) spdlog::set_level(spdlog::level::off);
-  if (*measure) return Measure(scale, trial);
+  if (*measure) return Measure(scale.is_text ? TextJobOn(scale) : scale, trial);
   const Run run = [&](uint64_t each, std::ostream* trace) {
     if (of_retries) return RunRetries(each, trace);
     return of_endings ? RunEndingsSeed(each, trace) : RunSeed(each, trace, only);

@@ -21,6 +21,8 @@ Finding = str | None
 
 ENDINGS = "--endings"
 """In place of a hazard: the series of seeds with restores, moves and bare mount points."""
+TEXT_JOB = "--text"
+"""Likewise: one undisturbed job with the shape of the full one on text."""
 
 
 class Bug(NamedTuple):
@@ -283,6 +285,13 @@ BUGS = [
         "Require(epoch > 0 || IsLatestEpoch(",
         "coordinator-loses-keys",
     ),
+    Bug(
+        "an elevator at which no line is ever overdue",
+        "src/cluster/worker/elevator.cc",
+        "    if (key.second == TileKey::HOME || key.second == TileKey::VISITOR)\n",
+        "    if (visited_.empty())\n",
+        TEXT_JOB,
+    ),
 ]
 
 
@@ -300,6 +309,11 @@ def build(tree: Path, target: str) -> None:
 
 def simulate(tree: Path, seeds: int, hazard: str) -> Finding:
     build(tree, "simulate")
+    if hazard == TEXT_JOB:
+        command = ["build/bin/simulate", "scale", TEXT_JOB, "--workers", "8", "--only", "undisturbed"]
+        result = subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
+        lines = (line for line in result.stdout.splitlines() if line.startswith("undisturbed"))
+        return next(lines, result.stderr) if result.returncode != 0 else None
     command = ["build/bin/simulate", "search", str(seeds), "--failures", "1"]
     command += [hazard] if hazard == ENDINGS else ["--hazard", hazard] if hazard else []
     result = subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
@@ -358,7 +372,7 @@ def main() -> None:
         chosen = [bug for bug in chosen if bug.in_fault_run]
     else:
         search = partial(simulate, options.tree, options.seeds or 2000)
-    if finding := search("") or (None if options.fault_run else search(ENDINGS)):
+    if finding := search("") or (None if options.fault_run else search(ENDINGS) or search(TEXT_JOB)):
         sys.exit(f"with no bug planted: {finding}")
     missed = [bug for bug in chosen if not is_caught(options.tree, bug, search)]
     sys.exit(1 if missed else 0)

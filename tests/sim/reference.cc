@@ -22,8 +22,8 @@ struct Undisturbed {
 };
 
 // A join that is `given` a way to probe inherits that, in place of what its sample would choose.
-Undisturbed RunAlone(const Job& wanted, const std::optional<Probing>& given = {}) {
-  constexpr double kLongestSeconds = 600;
+Undisturbed RunAlone(const Job& wanted, const std::optional<Probing>& given = {},
+                     double longest_seconds = kUndisturbedSeconds) {
   std::deque jobs{wanted};
   if (!wanted.spec.index().empty()) jobs.push_front(IndexJobFor(wanted, "index"));
   const bool refreshes = jobs.front().spec.kind() == JobSpec::INDEX && wanted.earlier_base;
@@ -65,7 +65,7 @@ Undisturbed RunAlone(const Job& wanted, const std::optional<Probing>& given = {}
       return std::make_unique<User>(runtime, auditor, job, std::vector<Address>{"c"}, User::Habits());
     };
     world.Add({job.id, make_user}, 0.1);
-    Require(world.timeline.RunUntil(kLongestSeconds, [&] { return auditor.Unfinished().empty(); }),
+    Require(world.timeline.RunUntil(longest_seconds, [&] { return auditor.Unfinished().empty(); }),
             "an undisturbed job to end");
     run.rows = auditor.Published(job.id);
     if (!run.rows) break;
@@ -167,7 +167,9 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows, const std:
 
 }  // namespace
 
-Auditor::Answer RunUndisturbed(const Job& wanted) { return RunAlone(wanted).rows; }
+Auditor::Answer RunUndisturbed(const Job& wanted, double longest_seconds) {
+  return RunAlone(wanted, {}, longest_seconds).rows;
+}
 
 Auditor::Answer RightAnswer(const Job& job) {
   const bool is_index = job.spec.kind() == JobSpec::INDEX;

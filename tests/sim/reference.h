@@ -5,8 +5,10 @@
 
 namespace nearjoin::sim {
 
-// What one worker gives.
-Auditor::Answer RunUndisturbed(const Job& wanted);
+inline constexpr double kUndisturbedSeconds = 60;
+
+// What one worker gives. Throws if that takes longer.
+Auditor::Answer RunUndisturbed(const Job& wanted, double longest_seconds = kUndisturbedSeconds);
 
 // For an exact join, brute force says. For APPROX and an index, one undisturbed worker does, and brute
 // force checks what it can of that. Throws if that check fails.

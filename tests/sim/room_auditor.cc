@@ -1,13 +1,12 @@
 #include "sim/room_auditor.h"
 
 #include "cluster/timeouts.h"
-#include "job/ledger.h"
 #include "plan/steps.h"
 #include "planner/index_layout.h"
 #include "planner/planner.h"
 #include "planner/streaming.h"
 #include "planner/table_placing.h"
-#include "sim/auditor.h"
+#include "sim/ordered_plan.h"
 #include "sim/process.h"
 
 namespace nearjoin::sim {
@@ -44,13 +43,8 @@ RoomAuditor::RoomAuditor(World& world) : world_(world) {
 
 void RoomAuditor::ReadPlan(const Orders& orders) {
   if (orders.plan_id().empty() || runs_.contains(orders.plan_id())) return;
-  try {
-    const Plan plan = Ledger(world_.store, kStateUrl).ReadRun(orders.job_id(), orders.plan_id());
-    runs_[orders.plan_id()] = {plan, PlannedScratchBytes(plan)};
-  } catch (const Error&) {
-    // Then no worker can read it either.
-    return;
-  }
+  if (const auto plan = PlanNamedBy(world_, orders))
+    runs_[orders.plan_id()] = {*plan, PlannedScratchBytes(*plan)};
 }
 
 uint64_t RoomAuditor::ScratchRoom(const Machine& worker, const Heartbeat& heartbeat) const {

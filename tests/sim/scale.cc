@@ -1,5 +1,6 @@
 #include "sim/scale.h"
 
+#include "base/arithmetic.h"
 #include "cluster/nodes.h"
 #include "cluster/task_id.h"
 #include "job/ledger.h"
@@ -17,10 +18,18 @@ namespace {
 
 constexpr double kSubmitSeconds = 10;  // When all workers have joined.
 constexpr double kSlowStoreFactor = 10;
+constexpr double kReferenceSeconds = 600;  // One worker has the tables of a whole fleet.
 
 template <typename Body>
 std::string KindOf(const Body& message) {
   return std::string(Body::descriptor()->FindFieldByNumber(message.body_case())->name());
+}
+
+void PauseAgainAndAgain(World& world, const std::vector<Address>& workers, double seconds, double period) {
+  Process* process = world.at(world.dice.Pick(workers)).process;
+  process->Pause();
+  world.timeline.After(seconds, [process] { process->Resume(); });
+  world.timeline.After(period, [=, &world] { PauseAgainAndAgain(world, workers, seconds, period); });
 }
 
 void Strike(World& world, Blow blow, std::vector<Address> workers) {
@@ -50,6 +59,12 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
       break;
     case Blow::kPauseWorker:
       world.at(workers.front()).process->Pause();
+      break;
+    case Blow::kStutteringWorker:
+      PauseAgainAndAgain(world, {workers.front()}, 0.5, 1);
+      break;
+    case Blow::kPausesInTurn:
+      PauseAgainAndAgain(world, workers, 6, 13);
       break;
     case Blow::kSlowWorker:
       world.at(workers.front()).speed /= 10;
@@ -87,6 +102,22 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
 
 }  // namespace
 
+Scale TextJobOn(Scale scale) {
+  constexpr uint64_t kQueries = 100'000;
+  constexpr uint64_t kBaseRows = 1'250'000;
+  constexpr uint32_t kStripes = 11;
+  constexpr uint32_t kBlocks = 44;
+  constexpr uint32_t kChunks = 8;
+  scale.probes = scale.is_text = true;
+  scale.dims = 256;
+  scale.queries = kQueries * scale.workers;
+  scale.base_rows = kBaseRows * scale.workers;
+  scale.most_chunks = kChunks * scale.workers;
+  scale.tuning.set_stripes(kStripes * scale.workers);
+  scale.tuning.set_block_rows(DivideUp(kQueries, kBlocks));
+  return scale;
+}
+
 Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   World world(scale.seed, nullptr);
   world.weather = {.message_seconds = 0.001,
@@ -107,8 +138,10 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
                       std::bind_front(&StandIn::ObjectBytes, &stand_in)};
   job.queries.Write(world.store);
   job.base.Write(world.store);
-  auditor.Expect(job, scale.probes ? RunUndisturbed(job) : Solve(job.spec, job.queries, job.base));
+  auditor.Expect(
+      job, scale.probes ? RunUndisturbed(job, kReferenceSeconds) : Solve(job.spec, job.queries, job.base));
 
+  const EffortMeter meter(world);
   const std::vector<Address> coordinators{"leader", "standby"};
   for (const Address& address : coordinators) {
     world.Add({address, [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
@@ -142,8 +175,11 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
     if (message.peer().has_question() && !message.peer().question().has_to_park())
       stand_in.NoteQuestion(message.peer().question());
     for (const Task& task : message.orders().tasks()) {
-      if (task.step() == scoring || (task.step() > scoring && !scale.probes))
-        owners[TaskId::Of(task)].insert(to.address);
+      if (task.step() < scoring || (task.step() > scoring && scale.probes)) continue;
+      std::set<Address>& before = owners[TaskId::Of(task)];
+      const auto is_gone = [&](const Address& owner) { return world.at(owner).process == nullptr; };
+      figures.blocks_lost += !before.empty() && std::ranges::all_of(before, is_gone) ? 1 : 0;
+      before.insert(to.address);
     }
   };
   world.Add({"user",
@@ -172,6 +208,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   figures.store_bytes = world.store_bytes;
   figures.slow_shard_bytes = world.slow_shard_bytes;
   figures.slow_downs = world.slow_downs;
+  if (!meter.efforts().empty()) figures.effort = meter.efforts().begin()->second;
   figures.counters = ending.report().counters();
   figures.timeline.assign(ending.report().timeline().begin(), ending.report().timeline().end());
   figures.shuffled_per_k = static_cast<double>(figures.counters.shuffled_candidates()) /
@@ -182,6 +219,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   figures.takeovers = world.store.List(std::string(kStateUrl) + "/epochs").size() - 1;
   figures.sat_out = ending.report().sat_out_size();
   figures.copies_for_slow_holders = slow_holders.copies();
+  figures.tiles_lost = slow_holders.lost_tiles();
   figures.tiles_from_slow_holders = slow_holders.tiles();
   return figures;
 }
@@ -206,6 +244,11 @@ std::string CheckLostQuarter(const Scale& scale, const Figures& figures) {
   if (figures.takeovers > 0) return "the leader changes";
   if (figures.sat_out > 0) return "a sound worker sits out";
   return figures.counters.workers_lost() > scale.workers / 4 ? "a sound worker is lost" : "";
+}
+
+std::string CheckTextJob(const Figures& calm) {
+  if (!calm.failure.empty()) return calm.failure;
+  return calm.effort.ExcessOver({.stops = 2.5, .copies = 2, .reads = 1});
 }
 
 std::string CheckGracefulStop(const Figures& stopped) {

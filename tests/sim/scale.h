@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "plan/plan.pb.h"
+#include "sim/effort.h"
 #include "sim/world.h"
 
 namespace nearjoin::sim {
@@ -17,6 +18,7 @@ struct Scale {
   uint64_t base_rows = 50'000'000;
   uint32_t dims = 64;
   bool probes = false;         // The join is APPROX, and a fifth of its queries fall in a few large clusters.
+  bool is_text = false;        // See TextJobOn.
   uint32_t most_chunks = 0;    // If set, the chunks are so few and larger, which is far quicker to simulate.
   bool sweeps_sample = false;  // It is answered on the stripes, whose codes do not fit.
   Tuning tuning;
@@ -38,6 +40,11 @@ struct Scale {
   double longest_seconds = 3600;
 };
 
+// The full job on text-like data, as each worker meets it: 11 stripes and the codes of one, blocks that visit
+// most stripes and come in two waves, and an inbox for a part of their tiles. Its rows and times are those of
+// a tenth of that job.
+Scale TextJobOn(Scale scale);
+
 enum class Blow {
   kNone,
   kKillQuarter,
@@ -46,6 +53,8 @@ enum class Blow {
   kRestartWorkers,
   kKillLeader,
   kPauseWorker,
+  kStutteringWorker,  // It is paused for half of each second.
+  kPausesInTurn,      // One worker after another, for 6 s in every 13.
   kSlowWorker,
   kThrottleWorker,  // To a third of its CPU time, which is too much for it to sit out.
   kThrottleQuarter,
@@ -71,11 +80,14 @@ struct Figures {
   double slow_shard_bytes = 0;
   uint64_t slow_downs = 0;
   uint64_t blocks_redone = 0;  // The counters include reads that were redone.
+  uint64_t blocks_lost = 0;    // Of those, the ones whose owners had gone, and were not just late.
+  uint64_t tiles_lost = 0;     // Likewise, with their holders.
   int sat_out = 0;
   // See SlowHolders.
   uint64_t copies_for_slow_holders = 0;
   uint64_t tiles_from_slow_holders = 0;
   Counters counters;
+  Effort effort;
   std::vector<Phase> timeline;
   std::map<std::string, uint64_t> messages;  // By their kinds.
 };
@@ -89,6 +101,8 @@ Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0
 Figures RunWithSlowStore(Scale scale, bool has_equal_workers = true);
 // Empty if the leader stayed, lost just that quarter, and had no other worker sit out.
 std::string CheckLostQuarter(const Scale& scale, const Figures& figures);
+// Empty if the undisturbed text job kept its bounds on stops, copies, reads and standstills.
+std::string CheckTextJob(const Figures& calm);
 // Empty if workers that were asked to stop left no scoring to be done again.
 std::string CheckGracefulStop(const Figures& stopped);
 

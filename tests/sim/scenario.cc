@@ -16,6 +16,7 @@
 #include "sim/bad_nodes.h"
 #include "sim/calm_auditor.h"
 #include "sim/edited_plan.h"
+#include "sim/effort.h"
 #include "sim/forced_work.h"
 #include "sim/janitor.h"
 #include "sim/mishaps.h"
@@ -39,6 +40,8 @@ constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run h
 constexpr double kStandbyReadySeconds = 13;
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
+// As multiples of the plan's. See journal/simulated-text-job.md.
+constexpr Amounts<double> kMostEffort{.stops = 6, .copies = 6, .reads = 6};
 constexpr const char* kMainOutput = "/out/main";
 
 bool MakesTasksFail(Hazard hazard) {
@@ -121,6 +124,11 @@ class Scenario {
     world_.Await(kWaitingSeconds,
                  [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
     auditor_.CheckNothingIsLeft();
+    for (const auto& [run, effort] : meter_.efforts()) {
+      world_.timeline.Trace("{}: {}", run, effort.ToString());
+      if (const std::string excess = effort.ExcessOver(kMostEffort); !excess.empty())
+        world_.Fail(std::format("in {}, {}", run, excess));
+    }
     verdict.failure = world_.failure();
     for (const Hazard hazard : hazards_) {
       if (!verdict.failure.empty()) verdict.failure += std::format(" [{}]", HazardNames().at(hazard));
@@ -450,6 +458,7 @@ class Scenario {
   double first_submit_seconds_ = storm_seconds_;
   Auditor auditor_;
   RoomAuditor room_auditor_{world_};
+  EffortMeter meter_{world_};
   Cast cast_;
   std::deque<Job> jobs_;
   std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.
@@ -478,14 +487,14 @@ Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) 
   Verdict verdict = Scenario(seed, trace, only).Run();
   for (const char* way : {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles",
                           "no floors", "raised floors", "returned tiles", "taking over", "deposited answers",
-                          "lost deposit", "lots of chunks"}) {
+                          "lost deposit", "lots of chunks", "full inbox", "dropped codes"}) {
     if (tile_batches.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
   }
   return verdict;
 }
 
-Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {
-  Scenario scenario(seed, nullptr, {}, /*is_pinned=*/true);
+Verdict RunPinnedSeed(uint64_t seed, uint64_t draws, bool draws_aside) {
+  Scenario scenario(seed, nullptr, {}, /*is_pinned=*/!draws_aside);
   if (const uint64_t drawn = scenario.DigestOfDraws(); drawn != draws)
     return {.failure = std::format("the seed now draws {:#x}: take new draws from Dice::Aside", drawn)};
   return scenario.Run();

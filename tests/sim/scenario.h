@@ -23,8 +23,9 @@ struct Verdict {
 Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr, std::optional<Hazard> only = {});
 
 // For a test that names a seed: it draws nothing that was added since. It fails unless its hazards, nodes and
-// jobs have the digest `draws`, since it would then test something else.
-Verdict RunPinnedSeed(uint64_t seed, uint64_t draws);
+// jobs have the digest `draws`, since it would then test something else. A seed that needs what was added
+// keeps that with `draws_aside`.
+Verdict RunPinnedSeed(uint64_t seed, uint64_t draws, bool draws_aside = false);
 
 struct Tally {
   std::map<uint64_t, std::string> failures;  // By seed.

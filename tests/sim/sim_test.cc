@@ -25,12 +25,12 @@ struct Simulator : testing::Test {
 };
 
 TEST_F(Simulator, NoSeedBreaksAPromise) {
-  const Tally tally = RunSeeds(0, 3000, 5);
+  const Tally tally = RunSeeds(0, 6000, 5);
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
   for (const char* ending :
        {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED", "early blocks",
         "rerouted blocks", "inbox on scratch", "joined tiles", "no floors", "raised floors", "returned tiles",
-        "taking over", "deposited answers", "lots of chunks"}) {
+        "taking over", "deposited answers", "lots of chunks", "full inbox", "dropped codes"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }
@@ -73,7 +73,7 @@ TEST_F(Simulator, LostDepositsAreFoundAgainAndBreakNoPromise) {
 }
 
 TEST_F(Simulator, AThresholdIsHeldToTheListsOfItsOwnRuleAndNotToTheNearestCentroids) {
-  EXPECT_EQ(RunSeed(78593).failure, "");
+  EXPECT_EQ(RunPinnedSeed(78593, 0xc97486bbca3371e8, /*draws_aside=*/true).failure, "");
 }
 
 TEST_F(Simulator, ASeedReplaysExactly) {
@@ -219,6 +219,43 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
   });
 }
 
+TEST_F(Simulator, AGracefulStopCausesNoMoreScoringWhereTilesWaitForElevators) {
+  Pool(std::thread::hardware_concurrency()).ParallelFor(8, [](size_t run) {
+    const Scale scale{.workers = 8,
+                      .queries = 1'600'000,
+                      .base_rows = 40'000'000,
+                      .dims = 256,
+                      .probes = true,
+                      .most_chunks = 48,
+                      .has_equal_workers = run % 2 == 0,
+                      .seed = run / 2};
+    const Figures calm = RunAtScale(scale);
+    ASSERT_TRUE(calm.layout.has_elevator());
+    const Figures stopped =
+        RunAtScale(scale, Blow::kStopQuarter, (calm.seconds - calm.scoring_seconds / 2) / calm.ideal_seconds);
+    EXPECT_EQ(CheckGracefulStop(stopped), "") << run;
+  });
+}
+
+// Half of this job's tiles are not parked, and wait with their owners.
+TEST_F(Simulator, AGracefulStopLosesNoBlockAndNoTileOfTheTextJob) {
+  Pool(std::thread::hardware_concurrency()).ParallelFor(8, [](size_t run) {
+    const Scale scale = TextJobOn({.workers = 4, .has_equal_workers = run % 2 == 0, .seed = run / 2});
+    const Figures stopped = RunAtScale(scale, Blow::kStopQuarter, 0.5);
+    EXPECT_EQ(stopped.failure, "") << run;
+    EXPECT_EQ(stopped.blocks_lost, 0) << run;
+    EXPECT_EQ(stopped.tiles_lost, 0) << run;
+  });
+}
+
+// Expected to fail: see the README. Such a block may grow so late that a second worker does it too.
+TEST_F(Simulator, KnownIssueAnUndisturbedTextJobOrdersCopiesAndLeavesItsOldestBlockStanding) {
+  const Figures figures = RunAtScale(TextJobOn({.workers = 4, .has_equal_workers = true}));
+  ASSERT_EQ(figures.failure, "");
+  EXPECT_GT(figures.effort.relief_copies, 0);
+  EXPECT_GT(figures.effort.standstill_seconds, 10);
+}
+
 TEST_F(Simulator, ASlowShardCostsLittleMoreThanItsOwnBytes) {
   Scale scale{.workers = 64, .queries = 1000, .base_rows = 20'000'000, .shards = 6};
   const Figures calm = RunAtScale(scale);
@@ -309,13 +346,8 @@ TEST_F(Simulator, OnlyTheSearchFollowsTheLastReadOfAJoinThatProbes) {
 }
 
 // Counts the stops that lose a stripe's codes, until the first search of parked tiles.
-class StopCounter final : public Chooser {
+class StopCounter final : ThreadChooser {
  public:
-  StopCounter() { installed = this; }
-  ~StopCounter() override { installed = nullptr; }
-
-  bool Choose(std::string_view /*name*/, Scope /*scope*/, bool usual) override { return usual; }
-  uint64_t Size(std::string_view /*name*/, uint64_t /*least*/, uint64_t usual) override { return usual; }
   void Note(std::string_view shortcut) override {
     has_scored_ |= shortcut == "joined tiles";
     stops += shortcut == "dropped codes" && !has_scored_ ? 1 : 0;
@@ -342,6 +374,58 @@ TEST_F(Simulator, ElevatorsAnswerTheSampleInOneSweep) {
   ASSERT_TRUE(figures.layout.has_elevator());
   EXPECT_GT(counter.stops, 192 / 2);
   EXPECT_LE(counter.stops, 192 * 5 / 4);
+}
+
+TEST_F(Simulator, TheTextJobFillsInboxesAndDropsCodesButKeepsItsBounds) {
+  const Figures figures = RunAtScale(TextJobOn({.workers = 8, .seed = 3}));
+  EXPECT_EQ(CheckTextJob(figures), "");
+  EXPECT_EQ(figures.layout.stripes_per_worker(), 11);
+  EXPECT_GT(figures.effort.dropped_codes, figures.effort.done.stops * 9 / 10);
+  EXPECT_GT(figures.effort.done.stops, figures.effort.planned.stops / 2);
+  EXPECT_GT(figures.effort.full_inboxes, 0);
+  EXPECT_GE(figures.effort.declined_tiles, figures.effort.full_inboxes);
+}
+
+TEST_F(Simulator, TheOldestBlockStandsStillWhileALoneHolderPauses) {
+  Scale scale{.workers = 4, .queries = 100'000, .base_rows = 400'000, .has_equal_workers = true};
+  scale.tuning.set_stripes(4);
+  scale.tuning.set_copies(1);
+  scale.tuning.set_block_rows(1000);
+  const double calm = RunAtScale(scale).effort.standstill_seconds;
+  const double paused = RunAtScale(scale, Blow::kPausesInTurn, 0.5).effort.standstill_seconds;
+  EXPECT_LT(calm, 1);
+  EXPECT_GT(paused, 1.5);
+}
+
+TEST_F(Simulator, WhatALostWorkerHeldIsCountedAsReadAgain) {
+  Scale scale{.workers = 4, .queries = 20'000, .base_rows = 4'000'000, .has_equal_workers = true};
+  scale.tuning.set_stripe_by(Tuning::LISTS);
+  scale.tuning.set_stripes(4);
+  scale.tuning.set_copies(1);
+  const Figures calm = RunAtScale(scale);
+  EXPECT_EQ(calm.effort.ExcessOver({.stops = 0, .copies = 1, .reads = 1}), "");
+  const Figures rough =
+      RunAtScale(scale, Blow::kKillQuarter, (calm.seconds - calm.scoring_seconds / 2) / calm.ideal_seconds);
+  ASSERT_EQ(rough.failure, "");
+  EXPECT_GT(rough.blocks_lost, 0);
+  EXPECT_GT(rough.tiles_lost, 0);
+  EXPECT_EQ(rough.effort.stripes_read_again, 1);
+  EXPECT_EQ(rough.effort.done.copies, 4 + rough.counters.stripes_reloaded());
+  EXPECT_GT(rough.effort.chunks_read_again, 0);
+  EXPECT_EQ(rough.effort.done.reads, calm.effort.done.reads + rough.effort.chunks_read_again);
+  EXPECT_NE(rough.effort.ExcessOver({.stops = 0, .copies = 1, .reads = 100}), "");
+}
+
+// Expected to fail: see the README. A fix makes this test fail until it asks for at most that share.
+TEST_F(Simulator, KnownIssueEveryPassWaitsAnewForOneSlowWorker) {
+  Scale scale{.workers = 6, .queries = 2000, .base_rows = 6'000'000, .has_equal_workers = true};
+  scale.tuning.set_stripes(18);
+  scale.tuning.set_copies(1);
+  scale.tuning.set_passes(4);
+  const Figures slow = RunAtScale(scale, Blow::kSlowWorker);
+  ASSERT_EQ(slow.failure, "");
+  --scale.workers;
+  EXPECT_GT(slow.seconds, 1.5 * RunAtScale(scale).seconds);
 }
 
 // Its share of the cores is 9%.

@@ -16,11 +16,12 @@ void SlowHolders::Note(const Machine& to, const Message& message) {
     }
   }
 
-  for (const TileKey& key : message.peer().decline().keys()) slow_holder_of_.erase(key.visit());
+  for (const TileKey& key : message.peer().decline().keys()) holder_of_.erase(key.visit());
   for (const TileKey& key : message.peer().tile_batch().tiles().keys()) {
-    const auto earlier = slow_holder_of_.extract(key.visit());
-    if (earlier && earlier.mapped()->process != nullptr) ++tiles_;
-    if (to.speed < mean_speed_) slow_holder_of_[key.visit()] = &to;
+    const Machine* earlier = std::exchange(holder_of_[key.visit()], &to);
+    if (earlier == nullptr) continue;
+    if (earlier->process == nullptr) ++lost_tiles_;
+    if (earlier->process != nullptr && earlier->speed < mean_speed_) ++tiles_;
   }
 }
 

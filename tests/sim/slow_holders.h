@@ -20,6 +20,8 @@ class SlowHolders {
   uint64_t copies() const { return copies_; }
   // That were sent again while a slow holder was alive, and had not declined them.
   uint64_t tiles() const { return tiles_; }
+  // That were sent again once their holder, of any speed, had gone with them.
+  uint64_t lost_tiles() const { return lost_tiles_; }
 
  private:
   struct Stripe {
@@ -31,9 +33,10 @@ class SlowHolders {
   double mean_speed_;
   uint32_t planned_copies_;
   std::map<uint32_t, Stripe> stripes_;
-  std::map<uint64_t, const Machine*> slow_holder_of_;  // By visit.
+  std::map<uint64_t, const Machine*> holder_of_;  // By visit.
   uint64_t copies_ = 0;
   uint64_t tiles_ = 0;
+  uint64_t lost_tiles_ = 0;
 };
 
 }  // namespace nearjoin::sim

@@ -35,10 +35,30 @@ constexpr int kStripesPerHotCluster = 360;
 constexpr int kProbedDims = 24;  // With fewer, a query's neighbours would lie in a few lists.
 constexpr int kProbedListsPerStripe = 3;
 constexpr int kRowsOfProbedStripe = 90;
+constexpr double kTinyQueryBytes = 24 + 4 * kProbedDims;
+constexpr uint64_t kSegmentsOfInbox = 64;
+
+// These are those of the text job. Its few tiny queries must each probe widely for a block to meet as many
+// stripes as a real one.
+constexpr uint64_t kTextWorkerBytes = 950 * kMiB;
+constexpr double kTextProbes = 250;
+constexpr double kTextQuerySeconds = 3e-3;
+constexpr uint32_t kOpenTextBlocks = 25;
+constexpr double kTextSpread = 1.3;           // Of rows around their centres.
+constexpr double kStripesOfTextBlock = 0.75;  // As shares of all.
+constexpr double kStripesOfTextQuery = 0.3;
+// Of the open blocks' bytes. That parks about half of the tiles, as a tenth does of the real, uneven ones.
+constexpr double kParkedShareOfText = 0.25;
+
+double TilesOfBlock(const Scale& scale, const Layout& layout) {
+  if (scale.is_text) return kStripesOfTextBlock * layout.stripes();
+  return scale.probes ? kTilesOfBlock : layout.stripes() * layout.passes();
+}
 
 // Each row is drawn for one of the stripes. That is a hot one with the given chance, or else any.
-Table UnevenTable(Dice& dice, const std::string& url, int rows, int file_rows, int stripes,
-                  double hot_share) {
+Table UnevenTable(Dice& dice, const Scale& scale, const std::string& url, int rows, int file_rows,
+                  int stripes, double hot_share) {
+  const double spread = scale.is_text ? kTextSpread : 0.1;
   const int hot = std::min<int>(stripes / 2, kStripesOfHotCluster * DivideUp(stripes, kStripesPerHotCluster));
   Table table{.url = url};
   table.files.resize(DivideUp(rows, file_rows));
@@ -47,7 +67,7 @@ Table UnevenTable(Dice& dice, const std::string& url, int rows, int file_rows, i
     Dice centre(stripe < hot ? stripe / kStripesOfHotCluster : stripes + stripe / kStripesOfColdCluster);
     Row& row = table.files[number / file_rows].emplace_back(Row{.id = int64_t{number}});
     for (int dim = 0; dim < kProbedDims; ++dim)
-      row.vector.push_back(static_cast<float>(centre.Real(-1, 1) + dice.Real(-0.1, 0.1)));
+      row.vector.push_back(static_cast<float>(centre.Real(-1, 1) + dice.Real(-spread, spread)));
   }
   return table;
 }
@@ -73,7 +93,7 @@ Table TinyQueries(Dice& dice, const Scale& scale, const Layout& real, uint64_t b
                                   ? DivideUp(rows * real.range_rows(), blocks * real.block_rows())
                                   : kBlockRows * (real.range_rows() / real.block_rows());
   if (scale.probes)
-    return UnevenTable(dice, "/in/queries", rows, range_rows, real.stripes(),
+    return UnevenTable(dice, scale, "/in/queries", rows, range_rows, real.stripes(),
                        kHotShareOfQueries - 1.0 * kStripesOfHotCluster / kStripesPerHotCluster);
   return ClusteredTable(dice, "/in/queries", rows, range_rows, false);
 }
@@ -87,7 +107,7 @@ Table TinyBase(Dice& dice, const Scale& scale, const Layout& real) {
                             : stripes * std::max<uint64_t>(4, scale.base_rows / stripes / real.chunk_rows());
   if (scale.probes) {
     const uint64_t rows = DivideUp(kRowsOfProbedStripe * stripes, chunks);
-    return UnevenTable(dice, "/in/base", chunks * rows, rows, stripes, 0);
+    return UnevenTable(dice, scale, "/in/base", chunks * rows, rows, stripes, 0);
   }
   const uint64_t chunk_rows = StandIn::kK * DivideUp(4 * stripes, chunks);
   return ClusteredTable(dice, "/in/base", chunks * chunk_rows, chunk_rows, scale.sorted);
@@ -98,11 +118,22 @@ Layout RealLayout(const Scale& scale) {
       .queries = scale.queries, .base_rows = scale.base_rows, .dims = scale.dims, .k = StandIn::kK};
   if (scale.probes) {
     shape.lists = DivideUp(scale.base_rows, kRowsPerList);
-    shape.probes = kProbes;
+    shape.probes = scale.is_text ? kTextProbes : kProbes;
     shape.may_sieve = true;
   }
-  Layout layout = Predict(shape, FleetOf(scale.workers), scale.tuning).layout;
-  if (scale.probes) layout.set_tile_seconds(kQuerySeconds * layout.block_rows() / kTilesOfBlock);
+  Fleet fleet = FleetOf(scale.workers);
+  if (scale.is_text) fleet.set_memory_bytes(kTextWorkerBytes);
+  Layout layout = Predict(shape, fleet, scale.tuning).layout;
+  if (scale.probes) {
+    layout.set_tile_seconds((scale.is_text ? kTextQuerySeconds : kQuerySeconds) * layout.block_rows() /
+                            TilesOfBlock(scale, layout));
+  }
+  if (scale.is_text) {
+    layout.set_blocks_per_worker(kOpenTextBlocks);
+    layout.set_coded_rows(layout.piece_rows());
+    const double visits = kStripesOfTextQuery * layout.stripes() * layout.block_rows() * kOpenTextBlocks;
+    layout.set_inbox_bytes(std::ceil(kParkedShareOfText * visits * shape.query_bytes()));
+  }
   if (scale.most_chunks > 0) {
     layout.set_chunk_rows(std::max(layout.chunk_rows(), DivideUp(scale.base_rows, scale.most_chunks)));
     layout.set_slots_per_stripe(
@@ -143,8 +174,20 @@ StandIn::StandIn(Dice& dice, const Scale& scale)
 }
 
 double StandIn::ScoringSeconds() const {
-  const double tiles = scale_.probes ? kTilesOfBlock : real_.stripes() * real_.passes();
-  return static_cast<double>(blocks_) * tiles * real_.tile_seconds();
+  return static_cast<double>(blocks_) * TilesOfBlock(scale_, real_) * real_.tile_seconds();
+}
+
+uint64_t StandIn::Size(std::string_view name, uint64_t least, uint64_t usual) {
+  return name == "segment" ? std::min(usual, segment_bytes_) : ThreadChooser::Size(name, least, usual);
+}
+
+// An inbox in memory keeps its size, since it counts the records of tiles too, and those do not shrink.
+void StandIn::ShrinkRoom(Layout& layout) {
+  layout.set_coded_rows(std::ceil(static_cast<double>(real_.coded_rows()) / base_ratio_));
+  if (!layout.inbox_on_scratch()) return;
+  layout.set_inbox_bytes(
+      std::ceil(static_cast<double>(real_.inbox_bytes()) / row_bytes_ / query_ratio_ * kTinyQueryBytes));
+  segment_bytes_ = DivideUp(layout.inbox_bytes(), kSegmentsOfInbox);
 }
 
 // The ranges would take gigabytes.
@@ -168,6 +211,7 @@ void StandIn::GiveRealCosts(Plan& plan) {
     layout.set_most_stripe_rows(plan.base().rows());
     layout.set_span_rows(2 * kBlockRows);
   }
+  ShrinkRoom(layout);
   if (scale_.sweeps_sample) {
     layout.set_coded_rows(1);
     layout.set_span_rows(real_.span_rows());

@@ -5,11 +5,12 @@
 #include <unordered_map>
 
 #include "sim/scale.h"
+#include "sim/thread_chooser.h"
 #include "sim/workload.h"
 
 namespace nearjoin::sim {
 
-class StandIn {
+class StandIn final : ThreadChooser {
  public:
   static constexpr uint32_t kK = 20;
 
@@ -31,6 +32,9 @@ class StandIn {
   double ObjectBytes(const std::string& url, double tiny_bytes) const;
 
  private:
+  uint64_t Size(std::string_view name, uint64_t least, uint64_t usual) override;
+  // Gives inboxes and codes the room that holds as many tiny rows as theirs holds real ones.
+  void ShrinkRoom(Layout& layout);
   double AnswerBytes(const Question& question, double tiny_rows, double tiny_bytes) const;
   uint64_t RealLists() const;
   double BroadcastBytes(Step::Kind kind) const;
@@ -45,7 +49,8 @@ class StandIn {
   double base_ratio_;
   double sample_ratio_ = 0;
   double list_ratio_ = 0;
-  std::vector<Step::Kind> kinds_;  // By step.
+  uint64_t segment_bytes_ = UINT64_MAX;  // Of an inbox.
+  std::vector<Step::Kind> kinds_;        // By step.
   std::unordered_map<uint64_t, Question> questions_;
 };
 

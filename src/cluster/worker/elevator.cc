@@ -101,6 +101,7 @@ const Elevator::Line* Elevator::Steer(std::optional<double> idle_seconds) {
 }
 
 void Elevator::GoTo(const Choice& choice) {
+  NoteShortcut("stop");
   stop_ = {choice.stripe};
   visited_.insert(choice.line->tickets.begin()->stripe);
   // A block needs all its tiles, and new ones may never cease to come for the lone stripes.
