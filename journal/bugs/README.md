@@ -6,13 +6,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 | Cause | Entries |
 |---|---|
 | [An ending was guessed](#an-ending-was-guessed) | 24 |
-| [Files were deleted without proof, or never](#files-were-deleted-without-proof-or-never) | 29 |
+| [Files were deleted without proof, or never](#files-were-deleted-without-proof-or-never) | 30 |
 | [A call landed late](#a-call-landed-late) | 15 |
 | [A job's place or id was known only to one process](#a-jobs-place-or-id-was-known-only-to-one-process) | 36 |
 | [One node's view passed for the truth](#one-nodes-view-passed-for-the-truth) | 19 |
 | [A wait had no end, or held up others](#a-wait-had-no-end-or-held-up-others) | 31 |
-| [The wrong worker was blamed, or given the work](#the-wrong-worker-was-blamed-or-given-the-work) | 31 |
-| [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 16 |
+| [The wrong worker was blamed, or given the work](#the-wrong-worker-was-blamed-or-given-the-work) | 32 |
+| [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 17 |
 | [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 10 |
 | [A shortcut or a sample misled the search](#a-shortcut-or-a-sample-misled-the-search) | 18 |
 | [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 21 |
@@ -23,7 +23,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 | [Memory or another resource was not counted](#memory-or-another-resource-was-not-counted) | 50 |
 | [An upgrade met what an earlier version left](#an-upgrade-met-what-an-earlier-version-left) | 6 |
 | [A report, a hint, a check or the manual was wrong](#a-report-a-hint-a-check-or-the-manual-was-wrong) | 32 |
-| [The build, a launcher or a test was at fault](#the-build-a-launcher-or-a-test-was-at-fault) | 14 |
+| [The build, a launcher or a test was at fault](#the-build-a-launcher-or-a-test-was-at-fault) | 15 |
 
 ## An ending was guessed
 
@@ -64,6 +64,7 @@ Each deletion now needs a record that proves it safe, by the rules of [the verdi
 - [A job committed files that a `VACUUM` had deleted](vacuum-during-a-commit.md)
 - [A job on a registered copy of an Iceberg table deleted the original's result](iceberg-second-registration.md)
 - [A job that could not be cancelled made Python's temporary folder anew](parts-after-an-unheard-cancel.md)
+- [A join in passes kept every pass's saved answers, and filled `--state`](saved-answers-filled-the-store.md)
 - [A killed job's half-written file kept every later one from being written](killed-upload-took-the-room.md)
 - [A rerun deleted the files of a superseded job, which then failed with a false cause](rerun-deleted-a-living-jobs-files.md)
 - [A table lost committed files in the middle of its restore](half-restored-table-lost-files.md) (overruled in part)
@@ -226,6 +227,7 @@ Separate rules and timers disagreed. See [the model of health](../health-model.m
 - [A quarter of bad workers could fail a job](few-bad-workers-failed-a-job.md)
 - [A rolling replacement of workers failed a sound job](task-ran-ahead-of-a-rolling-replacement.md)
 - [A saturated network got rows many times](rows-sent-again-under-congestion.md)
+- [A share that was away for 2 s failed a job that had just been accepted](share-away-when-workers-began.md)
 - [A slow worker with the first address got every step of one task](slow-worker-got-every-single-task.md)
 - [A slow worker's stripes got no other copy](slow-holder-kept-its-stripes.md)
 - [A small job stayed on one very slow worker](slow-worker-in-a-crew-of-one.md)
@@ -260,6 +262,7 @@ It is now [checked by its content](../saved-work.md), and an index [by the sums 
 - [A snapshot of an earlier release was trusted](snapshots-of-earlier-rules.md)
 - [A stale index counted as fresh, and a fresh one as stale](stale-index-counted-as-fresh.md)
 - [A worker joined pieces of two copies of a plan](pieces-of-two-plans.md)
+- [A worker kept a damaged stripe for every later job](damaged-stripe-was-kept.md)
 - [An option of 0 passed for no option](an-option-of-zero.md)
 - [Nothing showed that all blocks probed by one rule](no-receipt-named-its-rule.md)
 - [Queries got no rows through an index that had counted other rows](lists-counted-other-rows.md)
@@ -554,6 +557,7 @@ The job itself was right.
 
 Some of these were false alarms.
 
+- [Checks had become weaker](checks-that-became-weaker.md)
 - [Python's temporary folders leaked rows, or went too soon](python-temporary-folders.md)
 - [Races in the project's own tests](races-in-the-tests.md)
 - [Sound calls failed with Spark frames, and in the launchers](spark-frames-and-launchers-options.md)

@@ -13,6 +13,6 @@ metadata and pandas' note. Following the true order was rejected: files may disa
 
 No file shows that DuckDB's text was an `ENUM`, and DuckDB itself reads it back as `VARCHAR`. A Delta table likewise declares plain values.
 
-**Test.** `tests/e2e/inputs/test_order.py`.
+**Test.** `tests/e2e/inputs/test_order_of_values.py`.
 
 **Cost.** A filter such as `stars >= 4` on ordered categories is refused even if their order happens to be the plain one.
