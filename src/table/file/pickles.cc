@@ -69,11 +69,19 @@ bool RemembersFirstObject(std::string_view rest) {
                              [&](std::string_view put) { return rest.starts_with(put); });
 }
 
+// These tell a pickle whose unused numbers were taken out.
+bool IsOneFrameOrList(std::string_view body) {
+  const uint64_t framed = body.size() - 1 - sizeof(framed);
+  if (body.starts_with('\x95') && body.size() > 1 + sizeof(framed))
+    return std::memcmp(&body[1], &framed, sizeof(framed)) == 0;
+  return body.starts_with("](") && body.ends_with("e.");
+}
+
 }  // namespace
 
 bool IsPickle(std::string_view bytes) {
   constexpr size_t kFewestBytes = 9;  // Shorter ones are too often hashes.
-  if (bytes.size() < kFewestBytes || !bytes.ends_with('.')) return false;
+  if (bytes.size() < kFewestBytes) return false;
   int protocol = 1;
   if (bytes[0] == '\x80' && bytes[1] >= 2 && bytes[1] <= 5) {
     protocol = static_cast<uint8_t>(bytes[1]);
@@ -81,16 +89,18 @@ bool IsPickle(std::string_view bytes) {
   }
   // Without a protocol's number, it begins with a list, a tuple, a dict or the name of a class.
   if (protocol == 1 && "(]}c"sv.find(bytes[0]) == std::string_view::npos) return false;
-  bool remembers = false;
+  bytes = bytes.substr(0, bytes.find_last_not_of("\0 \r\n"sv) + 1);  // A cell may be padded.
+  if (bytes.size() + (protocol > 1 ? 2 : 0) < kFewestBytes || !bytes.ends_with('.')) return false;
+  bool is_telling = protocol > 1 && IsOneFrameOrList(bytes);
   for (bytes.remove_suffix(1); !bytes.empty();) {
-    remembers |= RemembersFirstObject(bytes);
+    is_telling |= RemembersFirstObject(bytes);
     const auto* opcodes = std::ranges::find_if(kOpcodes, [&](const Opcodes& some) {
       return some.protocol <= protocol && some.codes.find(bytes[0]) != std::string_view::npos;
     });
     bytes.remove_prefix(1);
     if (opcodes == std::end(kOpcodes) || !SkipArgument(*opcodes, bytes)) return false;
   }
-  return remembers;
+  return is_telling;
 }
 
 }  // namespace nearjoin::table

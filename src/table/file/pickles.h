@@ -5,8 +5,8 @@
 
 namespace nearjoin::table {
 
-// Whether the bytes are exactly one pickle of a list, an array or another such object, in any protocol. They
-// are only walked, never loaded. Random bytes pass less than once in 10^12.
+// Whether the bytes are one pickle of a list, an array or another such object, in any protocol, and perhaps
+// padding. They are only walked, never loaded. Random bytes pass less than once in 10^12.
 bool IsPickle(std::string_view bytes);
 
 }  // namespace nearjoin::table

@@ -78,9 +78,12 @@ void RequireBareValues(std::string_view cell) {
     std::string_view word;
     const char* name;
   };
-  // The pickles of joblib and of PyTorch's old format have raw values in or after them.
+  // These are told by their heads, whatever follows. joblib and PyTorch put raw values in or after a pickle.
   static constexpr Wrapping kWrappings[] = {{"\x93NUMPY", "descr", "a .npy file"},
                                             {"\x80", "numpy.", "a pickled NumPy array"},
+                                            {"cnumpy", "multiarray", "a pickled NumPy array"},
+                                            {"\x80\4\x95", "]\x94(", "a pickled list"},
+                                            {"\x80\5\x95", "]\x94(", "a pickled list"},
                                             {"\x80",
                                              "\x8a\nl\xfc\x9c"
                                              "F\xf9 j\xa8P\x19",

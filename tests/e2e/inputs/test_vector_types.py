@@ -3,6 +3,7 @@
 import io
 import json
 import pickle
+import pickletools
 import shlex
 from array import array
 
@@ -483,6 +484,18 @@ def test_a_header_in_a_binary_vector_is_not_scored(nearjoin, tmp_path, pack, nam
     table = pa.table({"id": range(5), "vector": [pack(row) for row in np.eye(5, 8, dtype="i1")]})
     join = write_inputs(tmp_path, table, table)
     assert name in nearjoin.run(*join, *reading("int8"), *options, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
+def test_nor_is_a_pickle_that_was_padded_or_shortened(nearjoin, tmp_path, protocol):
+    whole = pickle.dumps([0.5, 0.25, 0.125], protocol)
+    cells = [whole.ljust(64, b"\0"), whole + b"\n"]
+    cells += [pickletools.optimize(whole)] if protocol >= 2 else []
+    cells += [whole + b"more", whole[:-3]] if protocol >= 4 else []
+    for cell in cells:
+        table = pa.table({"id": [0], "vector": [cell]})
+        join = [*write_inputs(tmp_path, table, table), *reading("int8")]
+        assert "pickled" in nearjoin.run(*join, code=INPUT).stderr
 
 
 @pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
