@@ -15,6 +15,9 @@ only the values of packed vectors, so the first rows of each such file are read 
 Two constants stay in `planner/old_plans.h`, for faults before 0.3.0 that left no trace in the files. An Iceberg scan, and a Delta version that its log
 has lost, cannot be listed again, and are taken as declared.
 
+**A regression.** An independent test deleted a partition that a queued job's filter ruled out, and the job failed after the upgrade. A job that has yet
+to open its files now minds only those that today's listing leaves out although they exist. Its workers report any that it needs and lacks.
+
 **Test.** `tests/e2e/upgrades/test_earlier_rules.py`, and `GivesNothingThatAnotherGenerationListed`.
 
 **Cost.** After an upgrade, the leader reads the footers of each unfinished job. A join through an older index reads the base's footers until a refresh.

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <string>
@@ -51,18 +52,24 @@ std::vector<Pinned> PinnedBy(const Plan& plan) {
 
 // Other files may have come since the job was accepted. The earliest generations could miss some that had
 // not: the rest of a stream's batch, and those that they took for checksums. They also confused twin columns.
-bool ListsAlike(const Plan& plan, const Pinned& pinned, const table::Listing& listing) {
+bool ListsAlike(Store& store, const Plan& plan, const Pinned& pinned, const table::Listing& listing,
+                Pool& store_pool) {
   const bool is_earliest = plan.format_version() < kFirstWithTrueSnapshots;
   if (listing.declared) return !is_earliest || table::TwinColumns(*listing.declared->schema).empty();
-  size_t found = 0;
+  std::set<std::string> unlisted = pinned.files;
   for (const table::ListedFile& file : listing.files) {
-    if (pinned.files.contains(file.object.url)) {
-      ++found;
-    } else if (is_earliest && (listing.has_stream || absl::StrContains(file.object.url, ".crc/"))) {
+    if (unlisted.erase(file.object.url) == 0 && is_earliest &&
+        (listing.has_stream || absl::StrContains(file.object.url, ".crc/")))
       return false;
-    }
   }
-  return found == pinned.files.size();
+  if (pinned.snapshot) return unlisted.empty();
+  // No row has been read yet, and the workers say so if they need a file that is gone.
+  const std::vector<std::string> urls(unlisted.begin(), unlisted.end());
+  std::atomic<bool> are_gone = true;
+  store_pool.ParallelFor(urls.size(), [&](size_t i) {
+    if (store.Stat(urls[i])) are_gone = false;
+  });
+  return are_gone;
 }
 
 bool OpensAlike(Store& store, Pinned& pinned, table::Listing listing, Pool& store_pool) {
@@ -114,7 +121,8 @@ bool IsTrue(Store& store, const Plan& plan, Pinned& pinned, Pool& store_pool) {
     CheckPackedVectors(store, *pinned.snapshot, store_pool);
     return true;
   }
-  return ListsAlike(plan, pinned, listing) && OpensAlike(store, pinned, std::move(listing), store_pool);
+  return ListsAlike(store, plan, pinned, listing, store_pool) &&
+         OpensAlike(store, pinned, std::move(listing), store_pool);
 }
 
 }  // namespace

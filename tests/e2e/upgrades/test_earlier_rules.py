@@ -101,6 +101,31 @@ def test_a_queued_job_fails_if_its_own_files_are_now_refused(
         assert "this one refuses its input" in nearjoin.run("wait", job, *client, code=INPUT).stderr
 
 
+def test_a_queued_job_needs_no_partition_that_it_rules_out(nearjoin, start_cluster, endless_tables, tmp_path):
+    base = tmp_path / "base"
+    rows = make_table([(1.0, day) for day in range(60)])
+    for day in range(len(rows)):
+        (base / f"day={day}").mkdir(parents=True)
+        pq.write_table(rows.slice(day, 1), base / f"day={day}/a.parquet")
+    pq.write_table(rows[:2], queries := tmp_path / "queries.parquet")
+    state = ["--threads", 1, "--state", tmp_path / "state"]
+    cluster = start_cluster(1, *state)
+    submit = ["join", "--detach", "--cluster", cluster.file, "--job-id"]
+    nearjoin.run(*submit, "ahead", *endless_tables, "--out", tmp_path / "ahead")
+    tables = ["--queries", queries, "--base", base, "--base-where", "day >= 1"]
+    nearjoin.run(*submit, "late", *tables, "-k", 60, "--out", tmp_path / "out")
+    cluster.down()
+    (base / "day=0/a.parquet").unlink()
+    backdate(tmp_path / "state/jobs/late/plan.json", "queries", "base", format_version=9)
+
+    client = ["--cluster", start_cluster(1, *state).file]
+    nearjoin.run("cancel", "ahead", *client)
+    nearjoin.run("wait", "late", *client)
+    assert {(row[0], row[2]) for row in read_rows(tmp_path / "out")} == {
+        (query, day) for query in range(2) for day in range(1, 60)
+    }
+
+
 @pytest.fixture
 def work(nearjoin, tmp_path):
     work = Workspace(nearjoin, tmp_path)
