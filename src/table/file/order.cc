@@ -42,10 +42,10 @@ bool IsMarkedAsCategories(const arrow::Field& column) {
 }
 
 [[noreturn]] void Refuse(const std::string& name, const std::string& url, std::string_view cause) {
-  throw NoOrder(ErrorKind::kUsage,
-                std::format("column '{}' {}, so {} cannot be put in order by it", name, cause, url),
-                "order by plain numbers, text, bytes, booleans, dates or times, such as a column of the "
-                "categories' codes; a field of a struct is written a.b, and = and IN need no order");
+  throw NoOrder(
+      ErrorKind::kUsage, std::format("column '{}' {}, so {} cannot be put in order by it", name, cause, url),
+      "order by plain numbers, text, bytes, booleans, dates or times, such as a column of the "
+      "categories' codes under a new name; a field of a struct is written a.b, and = and IN need no order");
 }
 
 }  // namespace
@@ -61,11 +61,14 @@ void RequireOrder(const arrow::Field& column, const std::string& url) {
                      extension.empty() ? column.type()->ToString() : Quote(extension)));
 }
 
-void RequireOrder(const FileReader& file, const std::string& name, const std::string& url) {
+void RequireOrder(FileReader& file, const std::string& name, const std::string& url) {
   const int place = file.columns().Find(name, url);
   const FieldPtr column = place < 0 ? nullptr : file.AsWritten(place);
   if (column) {
     RequireUsable(*file.field(place));
+    const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(column->type().get());
+    if (dictionary != nullptr && dictionary->ordered() && file.HasAscendingCategories(place))
+      return RequireOrder(*column->WithType(dictionary->value_type()), url);
     RequireOrder(*column, url);
   }
   if (IsNotedAsOrdered(*file.schema(), name, column.get())) Refuse(name, url, kCategories);

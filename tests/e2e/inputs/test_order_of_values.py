@@ -12,6 +12,7 @@ from oracle import make_table, read_rows, write_arrow
 # In each table, `tier` descends in its own order, and not in that of its bytes or numbers.
 COPIES = make_table([(1.0, 0.0)] * 3)
 NAMES, NUMBERS = ["high", "mid", "low"], [1, 3, 2]
+SEEMING = ["a", "b", "c"]
 
 
 def categories(values, ordered=True):
@@ -50,6 +51,15 @@ def rewritten_by_pyarrow(folder):
     pq.write_table(pq.read_table(folder / "b.parquet"), folder / "b.parquet")
 
 
+def in_a_later_group(folder):
+    tier = pa.chunked_array([pa.array(categories(SEEMING[:1])), pa.array(categories(SEEMING[1:]))])
+    pq.write_table(with_tier(tier), folder / "b.parquet", row_group_size=1)
+
+
+def ascending(values):
+    return with_tier(pa.array(pd.Categorical(values, ordered=True)))
+
+
 def intervals(folder):
     rows = duckdb.connect().from_arrow(with_tier(pa.array([3600, 31, 5])))
     rows.project("id, vector::FLOAT[] AS vector, to_seconds(tier) AS tier").write_parquet(
@@ -69,6 +79,10 @@ WITHOUT_ORDER = {
     "later file": (after_a_plain_file, "tier"),
     "only a note": (rewritten_by_pyarrow, "tier"),
     "folders": (lambda at: frame(NAMES).to_parquet(at, partition_cols=["tier"]), "Tier"),
+    "numbers in Arrow": (arrow(with_tier(pa.array(categories(NUMBERS)))), "tier"),
+    "no dictionary": (lambda at: frame(SEEMING).to_parquet(at / "b.parquet", use_dictionary=False), "tier"),
+    "numbers that come in order": (lambda at: frame([1, 2, 3]).to_parquet(at / "b.parquet"), "tier"),
+    "later group": (in_a_later_group, "tier"),
     "polars": (lambda at: ENUMS.write_parquet(at / "b.parquet"), "tier"),
     "earlier polars": (arrow(with_tier(UNFLAGGED, {"_PL_ENUM_VALUES": "3;low3;mid4;high"})), "tier"),
     "marked copy": (arrow(in_struct(with_tier(pa.array(NAMES), {"nearjoinOrdered": ""}))), "shop.tier"),
@@ -127,6 +141,11 @@ def cast_to_text(folder):
     pq.write_table(table.set_column(2, "tier", table["tier"].cast(pa.string())), folder / "b.parquet")
 
 
+def replaced_by_codes(folder):
+    table = pa.Table.from_pandas(COPIES.to_pandas().assign(tier=pd.Categorical(NUMBERS, ordered=True)))
+    pq.write_table(table.set_column(2, "tier", table["tier"].chunk(0).indices), folder / "b.parquet")
+
+
 @pytest.mark.parametrize(
     "write",
     [
@@ -137,8 +156,15 @@ def cast_to_text(folder):
         parquet(with_tier(pa.array([bytes([n] * 16) for n in NUMBERS], pa.uuid()))),
         parquet(with_tier(pa.array(NUMBERS, pa.duration("s")))),
         cast_to_text,
+        replaced_by_codes,
+        lambda at: ascending(NAMES).to_pandas().rename_axis("row").to_parquet(at / "b.parquet"),
+        lambda at: pq.write_table(ascending(NAMES), at / "b.parquet", row_group_size=2),
+        arrow(ascending(NAMES)),
+        arrow(ascending(NUMBERS)),
     ],
 )
 def test_plain_values_go_by_their_own_order(run, tmp_path, write):
     write(tmp_path / "t")
     assert [row[0] for row in run("dedup", "--prefer", "tier DESC") if row[1]] == [1]
+    pairs = run("join", "--where", "base.tier > query.tier", "--base-where", "tier >= tier")
+    assert {(row[0], row[2]) for row in pairs} == {(0, 1), (0, 2), (2, 1)}
