@@ -12,4 +12,7 @@ Spark, even if a glob had shown the name `_delta_log`.
 **Test.** `test_names_tell_a_table_only_if_its_metadata_is_denied` and its neighbours in `tests/e2e/s3/test_s3_denied_logs.py`. The test that PyIceberg's
 deleted rows are joined now demands a refusal.
 
-**Cost.** A plain partition with one file from each of several Spark jobs is refused under such keys, until they may list its table's `_delta_log`.
+**A regression.** The first fix also refused several files of Spark's with no UUID in common. An independent test showed that nightly appends to a plain
+folder look just so. That rule is gone, and `test_plain_files_of_several_spark_jobs_are_joined` replaces the test that demanded it.
+
+**Cost.** Under such keys, one more footer is read for each write whose names could be deltalake's.

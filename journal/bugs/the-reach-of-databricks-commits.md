@@ -7,9 +7,12 @@ overwrite on, where 0.3.0 read it. A lone file of a Spark stream with an empty l
 
 **Cause.** The log was asked only about Databricks' own names, but about those in all folders below it. Each folder has its own commits.
 
-**Fix.** It speaks of every file in its own folder, and of no other. So [a lone file's folder is listed](../what-files-alone-can-tell.md), which also shows an
+**Fix.** It speaks of every file in its own folder, and of no other. So [the marks beside a lone file are listed](../what-files-alone-can-tell.md), which also shows an
 empty log of a stream.
 
 **Test.** `test_databricks_replaces_the_files_of_any_writer` and the two after it, in `tests/e2e/inputs/test_managed_folders.py`.
 
-**Cost.** One listing of names for each folder with a named file, and on S3 five listings fewer.
+**A regression.** An independent test of this fix found that it listed and held all of a named file's neighbours. `test_no_neighbour_of_a_named_file_is_listed`
+shows the cure.
+
+**Cost.** One listing of marks for each folder with a named file. On a disk that passes over all its names.

@@ -46,8 +46,8 @@ class GuardedStore final : public Store {
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
-  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
-    return store_.ListNamesAnywhere(folder);
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
+    return store_.ListNamesAnywhere(folder, start);
   }
   std::optional<ObjectInfo> Stat(const std::string& url) override;
   std::optional<std::string> Get(const std::string& url) override;

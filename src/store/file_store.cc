@@ -103,7 +103,8 @@ class InputFile {
 };
 
 // The names of the visible entries of a folder, which may vanish at any time, each with whether it is a link.
-std::map<std::string, bool> Entries(const ServedRoots& served, const std::string& folder) {
+std::map<std::string, bool> Entries(const ServedRoots& served, const std::string& folder,
+                                    std::string_view start = "") {
   const Descriptor opened(folder, O_PATH | O_DIRECTORY);
   if (!opened.is_open() && IsMissing(errno)) return {};
   if (!opened.is_open()) Fail("list", folder);
@@ -115,7 +116,9 @@ std::map<std::string, bool> Entries(const ServedRoots& served, const std::string
   for (fs::directory_iterator it(served.serves_all() ? fs::path(folder) : opened.handle(), error), end;
        !error && it != end; it.increment(error)) {
     deadline::NoteProgress();
-    const std::string name = it->path().filename();
+    const std::string_view path = it->path().native();
+    const std::string name(path.substr(path.rfind('/') + 1));
+    if (!name.starts_with(start)) continue;
     room.Add(name);
     if (!name.starts_with(kTemporaryPrefix)) entries[name] = it->is_symlink(vanished);
   }
@@ -415,8 +418,12 @@ class FileStore final : public Store {
   }
 
   std::vector<std::string> ListNames(const std::string& folder) override {
+    return ListNamesAnywhere(folder, "");
+  }
+
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
     std::vector<std::string> names;
-    for (const auto& entry : Entries(served_, folder)) names.push_back(entry.first);
+    for (const auto& entry : Entries(served_, folder, start)) names.push_back(entry.first);
     return names;
   }
 

@@ -181,8 +181,8 @@ class RoutingStore final : public Store {
   std::vector<std::string> ListNames(const std::string& folder) override {
     return Query(&Store::ListNames, folder);
   }
-  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
-    return Call(&Schemes::Unconfined, folder, &Store::ListNames, folder);
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
+    return Call(&Schemes::Unconfined, folder, &Store::ListNamesAnywhere, folder, start);
   }
   std::optional<ObjectInfo> Stat(const std::string& url) override { return Query(&Store::Stat, url); }
   std::optional<std::string> Get(const std::string& url) override { return Query(&Store::Get, url); }

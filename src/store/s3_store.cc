@@ -90,7 +90,7 @@ class S3Store final : public Store {
         }
       };
       auto rest = ListNumberedKeys(objects, std::bind_front(&S3Store::TryPages, this, folder));
-      rest ? take(*rest) : ListPages(folder, /*shallow=*/false, take, token);
+      rest ? take(*rest) : ListPages(folder, {.token = token}, /*shallow=*/false, take);
     }
     for (ObjectInfo& object : objects) {
       room.Add(folder);
@@ -103,8 +103,12 @@ class S3Store final : public Store {
   }
 
   std::vector<std::string> ListNames(const std::string& folder) override {
+    return ListNamesAnywhere(folder, "");
+  }
+
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
     std::set<std::string> names;
-    ListPages(folder, /*shallow=*/true, [&](const Page& page) {
+    ListPages(folder, {.prefix = start}, /*shallow=*/true, [&](const Page& page) {
       for (const ObjectInfo& object : page) {
         if (!object.url.empty()) names.insert(object.url.substr(0, object.url.find('/')));
       }
@@ -190,7 +194,7 @@ class S3Store final : public Store {
   void DeleteFolder(const std::string& folder) override {
     const S3Location location(folder + "/");
     std::vector<Page> pages;
-    ListPages(folder, /*shallow=*/false, [&](Page& page) {
+    ListPages(folder, {}, /*shallow=*/false, [&](Page& page) {
       if (!page.empty()) pages.push_back(std::move(page));
     });
     Pool(pages.size() > 1 ? kDeletesAtOnce : 0).ParallelFor(pages.size(), [&](size_t page) {
@@ -357,13 +361,13 @@ class S3Store final : public Store {
   }
 
   // Only the token tells the end: a page before it may be short, or empty.
-  void ListPages(const std::string& folder, bool shallow, const std::function<void(Page&)>& take,
-                 std::string token = "") {
+  void ListPages(const std::string& folder, KeyQuery query, bool shallow,
+                 const std::function<void(Page&)>& take) {
     do {
-      KeyPage page = PageOf(folder, {.token = token}, shallow);
+      KeyPage page = PageOf(folder, query, shallow);
       take(page.objects);
-      token = std::move(page.token);
-    } while (!token.empty());
+      query.token = std::move(page.token);
+    } while (!query.token.empty());
   }
 
   // Each gets one attempt, since the plain listing takes over after a fault, and has the retries.

@@ -13,6 +13,12 @@ std::vector<std::string> Store::ListNames(const std::string& folder) {
   return {names.begin(), names.end()};
 }
 
+std::vector<std::string> Store::ListNamesAnywhere(const std::string& folder, const std::string& start) {
+  std::vector<std::string> names = ListNames(folder);
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(start); });
+  return names;
+}
+
 void Store::ReadExcerpts(const std::vector<Excerpts>& all) {
   for (const auto& [object, ranges] : all) {
     for (const auto& [offset, out] : ranges) Read(object, offset, out);

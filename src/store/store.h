@@ -92,9 +92,10 @@ class Store {
     return {std::shared_ptr<Store>(), this};
   }
 
-  // ListNames, also outside the served roots. It is for checks of what lies around a served path, and no name
-  // may be shown to a client.
-  virtual std::vector<std::string> ListNamesAnywhere(const std::string& folder) { return ListNames(folder); }
+  // Those of ListNames that begin with `start`, also outside the served roots. It is for checks of what lies
+  // around a served path, and no name may be shown to a client.
+  virtual std::vector<std::string> ListNamesAnywhere(const std::string& folder,
+                                                     const std::string& start = "");
 
   // How many requests so far were answered with "slow down" or timed out, retried ones included.
   virtual uint64_t TimesOverloaded() const { return 0; }

@@ -10,8 +10,8 @@ class StoreWrapper : public Store {
   explicit StoreWrapper(Store* store) : store_(*store) {}
 
   std::vector<ObjectInfo> List(const std::string& folder) override { return store_.List(folder); }
-  std::vector<std::string> ListNamesAnywhere(const std::string& folder) override {
-    return store_.ListNamesAnywhere(folder);
+  std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
+    return store_.ListNamesAnywhere(folder, start);
   }
   std::optional<ObjectInfo> Stat(const std::string& url) override { return store_.Stat(url); }
   std::optional<std::string> Get(const std::string& url) override { return store_.Get(url); }

@@ -86,8 +86,8 @@ struct Telltale {
 };
 
 inline constexpr Telltale kTelltales[] = {
-    // Spark gives plain files such names too. See ManagedFolders::RequireNoDeniedMetadata.
-    {&kDelta, delta::kLogFolder, R"(part-\d{5,}-([-0-9a-f]{36})[-.]c\d{3}(\.\w{1,8})?\.parquet)", ""},
+    // Spark gives plain files such names too, so one file of each write, or UUID, must show its writer.
+    {&kDelta, delta::kLogFolder, R"(part-\d{5,}-([-0-9a-f]{36})-c\d{3}(\.\w{1,8})?\.parquet)", ""},
     {&kIceberg, "metadata", R"(\d{5,}-\d+-[-0-9a-f]{36}[-0-9]*\.parquet)", "data"},
     {&kHudi, ".hoodie", R"([-0-9a-f]{36}-\d+_\d+-\d+-\d+_\d{14,}\.parquet)", ""},
     {&kPaimon, "schema", R"(data-[-0-9a-f]{36}-\d+\.parquet)", "bucket-*"},

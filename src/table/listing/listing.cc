@@ -53,9 +53,9 @@ bool Matches(std::span<const std::string_view> pattern, std::span<const std::str
   return true;
 }
 
-// `names` are those in the root.
-std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, std::vector<std::string> names,
-                                 const Segments& pattern, Pool& pool) {
+std::vector<ObjectInfo> ListGlob(Store& store, Intake& intake, const Segments& pattern, Pool& pool) {
+  const std::string& root = intake.root;
+  std::vector<std::string> names = intake.names_in_root = store.ListNames(root);
   std::erase_if(names, [&](const std::string& name) {
     return !name.empty() && (IsHiddenFolder(name) || !Matches(std::span(pattern).first(1), Segments{name}));
   });
@@ -70,6 +70,11 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, std::vec
     if (found[i].empty()) RequireNoLinkToNothing(url);
     for (const ObjectInfo& object : found[i]) room.Add(object.url);
   });
+  intake.listed_in_root.clear();
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!found[i].empty() && found[i].front().url != root + "/" + names[i])
+      intake.listed_in_root.insert(names[i]);
+  }
   std::vector<ObjectInfo> objects;
   for (ObjectInfo& object : found | std::views::join) {
     room.Add({});
@@ -146,10 +151,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& named, const std::set<
   Found found{{.kind = Intake::kFolder, .root = url, .follows_stream_logs = url != named}};
   Segments pattern;
   std::vector<std::string>& names_in_root = found.names_in_root;
-  const auto list_glob = [&] {
-    names_in_root = store.ListNames(found.root);
-    return ListGlob(store, found.root, names_in_root, pattern, pool);
-  };
+  const auto list_glob = [&] { return ListGlob(store, found, pattern, pool); };
   std::vector<ObjectInfo> objects = store.List(url);
   const auto glob_root = GlobRoot(url);
   if (objects.empty()) RequireOneMeaning(store, glob_root.value_or(url));
@@ -347,14 +349,7 @@ class Lister {
       paths[i].found = Find(store_, paths[i].url, paths[i].version, earlier_, pool_, room);
       if (specs_.size() > 1) paths[i].real_root = FollowLinks(paths[i].found.root);
     });
-    std::vector<Path*> open;  // A version or a file is the same at any time.
-    for (Path& path : paths) {
-      if (path.version || path.found.kind == Intake::kFile) continue;
-      for (const Path* first : open) {
-        if (first->table < path.table) Agree(*first, path, room);
-      }
-      open.push_back(&path);
-    }
+    AgreeOnOverlaps(paths, room);
 
     std::vector<Listing> listings;
     for (size_t table = 0; table < specs_.size(); ++table) {
@@ -376,6 +371,37 @@ class Lister {
     return found;
   }
 
+  void AgreeOnOverlaps(std::vector<Path>& paths, ListingRoom& room) {
+    const auto is_lone = [&](const Path& path) { return specs_[path.table].more_urls().empty(); };
+    std::multimap<std::string, const Path*, std::less<>> by_root;  // With a final slash.
+    std::vector<const Path*> lone;
+    for (size_t table = 0; table < specs_.size(); ++table) {
+      // A version or a file is the same at any time.
+      auto open = paths | std::views::filter([&](const Path& path) {
+                    return path.table == table && !path.version && path.found.kind != Intake::kFile;
+                  });
+      for (Path& path : open) {
+        // Two mounts of one folder share no path. That takes the file system to tell, so only lone paths are
+        // tried.
+        std::set<const Path*> others;
+        if (is_lone(path)) others.insert(lone.begin(), lone.end());
+        const std::string root = path.real_root + "/";
+        for (size_t end = root.find('/'); end != std::string::npos; end = root.find('/', end + 1)) {
+          for (auto [above, last] = by_root.equal_range(root.substr(0, end + 1)); above != last; ++above)
+            others.insert(above->second);
+        }
+        for (auto below = by_root.upper_bound(root); below != by_root.end() && below->first.starts_with(root);
+             ++below)
+          others.insert(below->second);
+        for (const Path* first : others) Agree(*first, path, room);
+      }
+      for (const Path& path : open) {
+        by_root.emplace(path.real_root + "/", &path);
+        if (is_lone(path)) lone.push_back(&path);
+      }
+    }
+  }
+
   void Agree(const Path& first, Path& second, ListingRoom& room) {
     const Found& one = first.found;
     Found& other = second.found;
@@ -386,12 +412,6 @@ class Lister {
       return;
     }
     if (one.follows_stream_logs != other.follows_stream_logs) return;
-    // Two mounts of one folder share no path. That takes the file system to tell, so only lone paths are
-    // tried.
-    const bool may_overlap =
-        IsWithin(first.real_root, second.real_root) || IsWithin(second.real_root, first.real_root) ||
-        (specs_[first.table].more_urls().empty() && specs_[second.table].more_urls().empty());
-    if (!may_overlap) return;
     if (const auto inner = SpellThrough(one.root, other.root)) {
       TakeCommonFiles(one, *inner, other, other.root);
     } else if (const auto outer = SpellThrough(other.root, one.root)) {

@@ -33,6 +33,11 @@ std::string_view AbovePartitions(std::string_view folder) {
 
 bool HasOwnFolder(const Mark& mark) { return !mark.folder.empty(); }
 
+// Where to ask for it: its own folder, or else the first letter of its name, to spare a listing of the data.
+std::string PlaceOf(const Mark& mark, std::string_view folder) {
+  return std::format("{}/{}", folder, HasOwnFolder(mark) ? mark.folder : mark.name.substr(0, 1));
+}
+
 // The folder that `url` marks as managed, if it is that mark.
 std::optional<std::string_view> MarkedBy(const Mark& mark, std::string_view url) {
   if (mark.place == Mark::kOwnName || mark.place == Mark::kFooterKey) return std::nullopt;
@@ -67,8 +72,12 @@ std::set<std::string_view> FoldersToSuspect(const Mark& mark, std::span<const st
   return folders;
 }
 
+// Whether the path's own listing went through the whole folder.
 bool TakesAllOf(const Intake& intake, std::string_view folder) {
-  return IsWithin(folder, intake.root) && (intake.kind == Intake::kFolder || folder != intake.root);
+  if (intake.kind == Intake::kFile || !IsWithin(folder, intake.root)) return false;
+  if (intake.kind == Intake::kFolder || folder == intake.root) return intake.kind == Intake::kFolder;
+  const std::string_view below = folder.substr(intake.root.size() + 1);
+  return intake.listed_in_root.contains(below.substr(0, below.find('/')));
 }
 
 // Whether the path's own listing has shown that mark of the folder, if it is there.
@@ -108,13 +117,14 @@ bool MayReadFromLog(Store& store, const std::string& table) {
               format.hint);
 }
 
-// The names in `place`, where that mark would lie. Nothing if the keys may not list them.
+// The names in `place` among which that mark would be. Nothing if the keys may not list them.
 std::optional<std::vector<std::string>> NamesAt(Store& store, const std::string& place, const Mark& mark,
                                                 const std::string& witness) {
-  if (IsS3(place)) return NamesUnlessDenied(store, place, witness);
+  const std::string start(HasOwnFolder(mark) ? "" : mark.name.substr(0, 1));
+  if (IsS3(place)) return NamesUnlessDenied(store, place, witness, start);
   try {
     RequireNoLinkToNothing(place);
-    return store.ListNamesAnywhere(place);
+    return store.ListNamesAnywhere(place, start);
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kInput) throw;
     // The way to the input is open, so the folder is there. One with a common name counts only beside `data`,
@@ -242,15 +252,14 @@ void ManagedFolders::AskForMarks(const Intake& intake, std::span<const std::stri
       if (WouldHaveShown(intake, folder, mark) ||
           (in_own_folders && Holds(intake, folder, mark.folder) == false))
         continue;
-      const auto [answer, is_new] = answers_.try_emplace(
-          HasOwnFolder(mark) ? std::format("{}/{}", folder, mark.folder) : std::string(folder));
+      const auto [answer, is_new] = answers_.try_emplace(PlaceOf(mark, folder));
       needed.push_back(&*answer);
       if (is_new) open.emplace_back(&*answer, &mark);
     }
   }
   pool_.ParallelFor(open.size(), [&](size_t i) {
     const Mark& mark = *open[i].second;
-    const std::string& place = open[i].first->first;
+    const std::string place = in_own_folders ? open[i].first->first : FolderOf(open[i].first->first);
     auto& found = open[i].first->second = NamesAt(store_, place, mark, witness);
     if (found) {
       for (std::string& name : *found) name = std::format("{}/{}", place, name);
@@ -263,9 +272,11 @@ void ManagedFolders::AskForMarks(const Intake& intake, std::span<const std::stri
       found = std::vector{delta::LogFileUrl(FolderOf(place), 0)};
     }
   });
-  for (const auto& [answer, mark] : open)
+  for (const auto& [answer, mark] : open) {
+    was_denied_ |= !answer->second;
     has_found_log_late_ |=
         mark->format == &kSparkStream && in_own_folders && answer->second && !answer->second->empty();
+  }
   for (const Answer* answer : needed) {
     if (answer->second) marks.insert(answer->second->begin(), answer->second->end());
   }
@@ -276,45 +287,47 @@ std::optional<bool> ManagedFolders::Holds(const Intake& intake, std::string_view
   if (!IsS3(folder)) return std::nullopt;
   if (intake.kind == Intake::kGlob && folder == intake.root)
     return std::ranges::binary_search(intake.names_in_root, name);
-  const auto answer = answers_.find(std::string(folder));
+  const auto answer = answers_.find(std::format("{}/{}", folder, name.front()));
   if (answer == answers_.end() || !answer->second) return std::nullopt;
   return std::ranges::count(*answer->second, name, NameOf) > 0;
 }
 
-// Keys for some files of a table are denied its metadata, just as keys for plain files are. Spark names all
-// plain files of one write by one UUID, and each file of a Delta table by its own. So a lone file tells
-// nothing by its name, though it may by its writer.
+// Keys for some files of a table are denied its metadata, just as keys for plain files are. Each file is
+// judged by itself, so it is no matter how the paths divide them.
 void ManagedFolders::RequireNoDeniedMetadata(const std::string& input, const Intake& intake) {
-  if (std::ranges::all_of(answers_, [](const auto& answer) { return answer.second.has_value(); })) return;
-  for (const Telltale& telltale : kTelltales) {
-    const std::regex names(telltale.files.begin(), telltale.files.end());
-    const ObjectInfo* first = nullptr;
-    std::set<std::string> uuids;
-    bool repeats_uuid = false;
-    const auto metadata_of = [&](const ObjectInfo& file) {
-      return std::format("{}/{}", TableAbove(telltale, file.url), telltale.folder);
-    };
+  if (!was_denied_) return;
+  static const std::vector<std::regex> kNames = [] {
+    std::vector<std::regex> names;
+    for (const Telltale& telltale : kTelltales)
+      names.emplace_back(telltale.files.begin(), telltale.files.end());
+    return names;
+  }();
+  std::vector<std::pair<const ObjectInfo*, const Telltale*>> suspects;
+  const auto metadata_of = [](const ObjectInfo& file, const Telltale& telltale) {
+    return std::format("{}/{}", TableAbove(telltale, file.url), telltale.folder);
+  };
+  for (size_t number = 0; const Telltale& telltale : kTelltales) {
+    const std::regex& names = kNames[number++];
     for (const ObjectInfo& file : intake.files) {
-      const auto answer = answers_.find(metadata_of(file));
+      const auto answer = answers_.find(metadata_of(file, telltale));
       const std::string name(NameOf(file.url));
       std::smatch parts;
       if (answer == answers_.end() || answer->second || !std::regex_match(name, parts, names)) continue;
-      if (first == nullptr) first = &file;
-      repeats_uuid |= !uuids.insert(parts.str(1)).second;
+      if (telltale.format != &kDelta || judged_writes_.insert(parts.str(1)).second)
+        suspects.emplace_back(&file, &telltale);
     }
-    if (first == nullptr) continue;
-    const bool is_told =
-        telltale.format != &kDelta || (uuids.size() > 1 && !repeats_uuid) ||
-        (of_other_writers_.insert(intake.root).second && HasWriterOfDeltalake(store_, *first));
-    if (!is_told) continue;
+  }
+  pool_.ParallelFor(suspects.size(), [&](size_t i) {
+    const auto [file, telltale] = suspects[i];
+    if (telltale->format == &kDelta && !HasWriterOfDeltalake(store_, *file)) return;
     throw Error(
         ErrorKind::kInput,
         std::format("{} seems to take in files of the {} table {}, which can hold old and deleted rows: {} "
                     "looks like one, and the keys may not list {}",
-                    input, telltale.format->name, TableAbove(telltale, first->url), first->url,
-                    metadata_of(*first)),
-        std::format("{}; if it is no such table, let the keys list that folder", telltale.format->hint));
-  }
+                    input, telltale->format->name, TableAbove(*telltale, file->url), file->url,
+                    metadata_of(*file, *telltale)),
+        std::format("{}; if it is no such table, let the keys list that folder", telltale->format->hint));
+  });
 }
 
 void RequireUnmarkedFooter(const DataFile& file, const arrow::Schema& schema) {
@@ -330,11 +343,13 @@ void RequireUnmarkedFooter(const DataFile& file, const arrow::Schema& schema) {
 }
 
 std::optional<std::vector<std::string>> NamesUnlessDenied(Store& store, const std::string& folder,
-                                                          const std::string& witness) {
+                                                          const std::string& witness,
+                                                          const std::string& start) {
   constexpr int kDenials = 5;
   for (int denials = 0; denials < kDenials; ++denials) {
     try {
-      return store.ListNamesAnywhere(folder);
+      // A policy may allow the folder's own prefix, and no longer one.
+      return store.ListNamesAnywhere(folder, denials % 2 == 0 ? start : "");
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kInput) throw;
     }

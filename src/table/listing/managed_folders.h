@@ -30,7 +30,8 @@ struct Intake {
   std::string root = {};  // The folder that holds all its files.
   std::vector<ObjectInfo> files = {};
   std::set<std::string> marks = {};
-  std::vector<std::string> names_in_root = {};  // A glob has them all, sorted.
+  std::vector<std::string> names_in_root = {};             // A glob has them all, sorted.
+  std::set<std::string, std::less<>> listed_in_root = {};  // The folders among them that it has listed.
   bool follows_stream_logs = false;  // Then `files` has only those that a Spark stream has committed.
 };
 
@@ -56,19 +57,22 @@ class ManagedFolders {
 
   Store& store_;
   Pool& pool_;
-  // The marks, and folders for marks, in each that it has asked about. Nothing if the keys may not list it.
+  // The marks, and folders for marks, at each place that it has asked about. Nothing if that was denied.
   std::map<std::string, std::optional<std::vector<std::string>>> answers_;
   std::map<std::vector<std::string>, IsCommitted> logs_;  // By the URLs of their files.
-  std::set<std::string> of_other_writers_;                // The roots whose files deltalake did not write.
+  std::set<std::string> judged_writes_;                   // By their UUIDs.
+  bool was_denied_ = false;
   bool has_found_log_late_ = false;
 };
 
 // The rest of the rule, for a file that no table format declares, once it is open.
 void RequireUnmarkedFooter(const DataFile& file, const arrow::Schema& schema);
 
-// The names in a bucket's folder, or nothing if the keys may not list it. A denial is believed only if it is
-// repeated while the store answers about `witness`, which the keys may read.
+// The names in a bucket's folder, at least those that begin with `start`, or nothing if the keys may not list
+// it. A denial is believed only if it is repeated while the store answers about `witness`, which the keys may
+// read.
 std::optional<std::vector<std::string>> NamesUnlessDenied(Store& store, const std::string& folder,
-                                                          const std::string& witness);
+                                                          const std::string& witness,
+                                                          const std::string& start = "");
 
 }  // namespace nearjoin::table

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from urllib.parse import parse_qs
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -150,6 +151,34 @@ def test_a_lone_file_of_a_stream_with_an_empty_log_is_refused(nearjoin, tmp_path
     lake.put(file := f"t/{part(0)}")
     Path(lake.root, "t/_spark_metadata").mkdir()
     assert "the Spark stream " in lake.join(file, code=INPUT)
+
+
+@pytest.mark.parametrize("mark", ["_started_71", "_spark_metadata/0"])
+def test_a_link_from_above_leads_round_no_mark(nearjoin, tmp_path, mark):
+    lake = Lake(nearjoin, tmp_path, None)
+    lake.put(file := f"t/part-00000-tid-71-{UUID}-3-1.c000.parquet" if "71" in mark else f"t/{part(0)}")
+    Path(lake.root, "latest.parquet").symlink_to(file)
+    Path(lake.root, "links").mkdir()
+    Path(lake.root, "links/a.parquet").symlink_to(f"../{file}")
+    paths = ["latest.parquet", "la*.parquet", "li*/*"]
+    assert [lake.join(path) for path in paths] == [{file}] * 3
+    lake.put(f"t/{mark}", b"v1")
+    for path in paths:
+        assert "as committed" in lake.join(path, code=INPUT)
+
+
+def test_no_neighbour_of_a_named_file_is_listed(nearjoin, minio, tmp_path):
+    lake, prefixes = Lake(nearjoin, tmp_path, minio), set()
+    lake.put(file := f"t/{part(0)}")
+
+    def note(exchange):
+        prefixes.update(parse_qs(exchange.path.partition("?")[2]).get("prefix", []))
+        exchange.pass_on()
+
+    with s3_front(minio, note) as lake.env:
+        assert lake.join(file) == {file}
+    assert prefixes
+    assert not any(f"t/{part(1)}".startswith(prefix) for prefix in prefixes)
 
 
 def test_a_note_that_is_named_like_a_commit_marks_nothing(lake):

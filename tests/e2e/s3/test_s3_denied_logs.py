@@ -109,7 +109,6 @@ def uuid(number):
 @pytest.mark.parametrize(
     ("writer", "folder", "names"),
     [
-        ("Delta", "shop=1", [f"part-0000{task}-{uuid(task)}.c000.snappy.parquet" for task in range(2)]),
         ("Iceberg", "data/shop=1", [f"00000-0-{uuid(1)}.parquet"]),
         ("Hudi", "shop=1", [f"{uuid(1)}-0_0-21-34_20270101120000123.parquet"]),
         ("Paimon", "shop=1/bucket-0", [f"data-{uuid(1)}-0.parquet"]),
@@ -124,10 +123,19 @@ def test_names_tell_a_table_only_if_its_metadata_is_denied(nearjoin, minio, tmp_
         assert len(read_rows(tmp_path / "out")) == len(names) ** 2
 
 
-def test_sparks_plain_files_share_the_uuid_of_their_write(nearjoin, minio, tmp_path):
-    names = [f"shop=1/part-0000{task}-{uuid(task // 2)}.c000.snappy.parquet" for task in range(3)]
+@pytest.mark.parametrize("files_per_write", [1, 2])
+@pytest.mark.parametrize("ending", [".c000.snappy.parquet", "-c000.snappy.parquet"])
+def test_plain_files_of_several_spark_jobs_are_joined(nearjoin, minio, tmp_path, files_per_write, ending):
+    names = [f"shop=1/part-0000{task}-{uuid(task // files_per_write)}{ending}" for task in range(3)]
     join_under_keys_for(nearjoin, minio, f"{put_files(minio, names)}/shop=1", tmp_path)
     assert len(read_rows(tmp_path / "out")) == 9
+
+
+def test_a_file_of_deltalake_tells_its_table_behind_files_of_spark(nearjoin, minio, tmp_path):
+    table = put_files(minio, [f"shop=1/part-0000{task}-{uuid(0)}-c000.parquet" for task in range(2)])
+    write_deltalake(table, ROWS, partition_by=["shop"], storage_options=minio.storage_options)
+    run = join_under_keys_for(nearjoin, minio, f"{table}/shop=1", tmp_path, code=INPUT)
+    assert f"Delta table {table}," in run.stderr
 
 
 def test_pyicebergs_files_are_refused_whether_or_not_the_keys_see_its_metadata(nearjoin, minio, tmp_path):
