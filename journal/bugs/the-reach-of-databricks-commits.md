@@ -15,4 +15,5 @@ empty log of a stream.
 **A regression.** An independent test of this fix found that it listed and held all of a named file's neighbours. `test_no_neighbour_of_a_named_file_is_listed`
 shows the cure.
 
-**Cost.** One listing of marks for each folder with a named file. On a disk that passes over all its names.
+**Cost.** One listing of marks for each folder with a named file. On a disk that passes over all its names, as `ls -f` does, and keeps none. Beside 400,000
+files a join took 0.76, 0.58 and 0.55 s, against 0.18, 0.24 and 0.28 s in 0.4.0. No less will do, since a commit's name cannot be guessed.

@@ -182,7 +182,11 @@ class RoutingStore final : public Store {
     return Query(&Store::ListNames, folder);
   }
   std::vector<std::string> ListNamesAnywhere(const std::string& folder, const std::string& start) override {
-    return Call(&Schemes::Unconfined, folder, &Store::ListNamesAnywhere, folder, start);
+    // A held folder takes each string argument for a URL.
+    const auto list = [start](Store& store, const std::string& url) {
+      return store.ListNamesAnywhere(url, start);
+    };
+    return Call(&Schemes::Unconfined, folder, list, folder);
   }
   std::optional<ObjectInfo> Stat(const std::string& url) override { return Query(&Store::Stat, url); }
   std::optional<std::string> Get(const std::string& url) override { return Query(&Store::Get, url); }

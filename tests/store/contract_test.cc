@@ -64,6 +64,7 @@ TEST_P(Contract, ListsAnyNameInByteOrder) {
   EXPECT_THAT(Paths(), ElementsAreArray(names));
   EXPECT_THAT(store->ListNames(root),
               ElementsAre(" lead", "%41", "B", "a", "a b+c&<d>", "a-x", "a0", "tab\t", "é"));
+  EXPECT_THAT(store->ListNamesAnywhere(root, "a"), ElementsAre("a", "a b+c&<d>", "a-x", "a0"));
   for (const ObjectInfo& object : store->List(root)) {
     EXPECT_EQ(std::format("{}/{}", root, Read(object, 0, object.size)), object.url);
     EXPECT_EQ(store->Stat(object.url)->version, object.version);

@@ -179,6 +179,7 @@ TEST_F(Files, AHeldFolderGetsEveryCallWhateverTakesItsPath) {
     EXPECT_TRUE(held->PutIfAbsent(root + "/share/deep/record", "record"));
     held->Delete(root + "/share/other");
     EXPECT_THAT(held->List(root + "/share"), ElementsAre(At("/share/deep/record"), At("/share/old")));
+    EXPECT_THAT(held->ListNamesAnywhere(root + "/share", "o"), ElementsAre("old"));
     std::string bytes(3, '\0');
     held->Read(held->Stat(root + "/share/old").value(), 0, bytes);
     EXPECT_EQ(bytes, "new");
