@@ -50,7 +50,7 @@ TEST_F(Simulator, NoRestoreMoveOrLostMountBreaksAPromise) {
 
 TEST_F(Simulator, RevisionsInheritFinishedWorkAndBreakNoPromise) {
   for (const Hazard hazard : {Hazard::kFleetHalves, Hazard::kRivalPlanner}) {
-    const Tally tally = RunSeeds(0, 200, 5, hazard);
+    const Tally tally = RunSeeds(0, 700, 5, hazard);
     EXPECT_THAT(tally.failures, IsEmpty()) << HazardNames().at(hazard);
     for (const char* kept : {"KEPT_PARTS", "KEPT_ANSWERS", "KEPT_APPROX_ANSWERS"}) {
       EXPECT_THAT(tally.endings, Contains(Key(kept))) << HazardNames().at(hazard);
