@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "plan/folders.h"
 #include "sim/command.h"
 #include "sim/output_history.h"
 
@@ -73,8 +74,8 @@ bool CommandAuditor::Precedes(const Account& one, const Account& other, const Wa
   return !one.met_upheaval && life->second.heard_at + kMarginSeconds + kMarginShare * wait < other.began_at;
 }
 
-void CommandAuditor::OnChange(WatchedStore& folder, const std::string& changed,
-                              WatchedStore::Change /*change*/) {
+void CommandAuditor::OnChange(WatchedStore& folder, const std::string& changed, WatchedStore::Change change) {
+  if (change == WatchedStore::Change::kDeleted) deleters_[changed].insert(world_.store.writer->address);
   if (changed != out_ && !IsLogEntry(changed, out_)) return;
   std::set<std::string> live;
   for (const auto& [url, partition] : LiveFiles(folder, out_)) live.insert(url);
@@ -137,9 +138,7 @@ void CommandAuditor::Hear(const Address& command, const Response& response) {
   if (IsFinal(response)) return CheckEnding(run, response.job());
   if (!response.job().ending_is_unknown()) return;
   reached_.insert("UNKNOWN");
-  // Nothing is kept of a file's job without an id, once `clean` has given it up.
-  const bool may_be_forgotten = job.id.empty() && causes.clean_gives_up && out_.ends_with(".parquet");
-  if (!job.met_upheaval && !causes.storm && !causes.refused_writes && !may_be_forgotten)
+  if (!job.met_upheaval && !causes.storm && !causes.refused_writes && !WasForgotten(job, response.job()))
     world_.Fail(std::format("{} is unknown for no good cause: {}", job.name, response.job().store_fault()));
 }
 
@@ -148,6 +147,16 @@ bool CommandAuditor::IsClash(const Account& job, const std::string& message) con
          std::ranges::any_of(jobs_ | std::views::values, [&](const Account& other) {
            return other.id == job.id && other.rows != job.rows && other.began_at != kUnlimited;
          });
+}
+
+// Nothing stays beside a file of a job without an id that was killed, and one that is paused looks the same.
+bool CommandAuditor::WasForgotten(const Account& job, const JobStatus& status) const {
+  if (!job.id.empty() || !out_.ends_with(".parquet")) return false;
+  JobSpec spec;
+  spec.set_out(out_);
+  spec.set_single_file(true);
+  const auto deleters = deleters_.find(JobFile(LocalStateUrl(spec), status.job_id(), kPlanName));
+  return deleters != deleters_.end() && deleters->second != job.writers;
 }
 
 bool CommandAuditor::BlamesLink(const Account& job, const std::string& message) {
@@ -226,9 +235,10 @@ bool CommandAuditor::HasCause(const Run& run, const JobStatus& status) const {
   }
   const std::string& message = status.failure().message();
   const auto says = [&](const char* words) { return absl::StrContains(message, words); };
-  return (job.met_upheaval && NamesOutput(message)) || (may_be_given_up && says("was withdrawn")) ||
-         (causes.refused_writes && says("Read-only")) || (!damaged_parts_.empty() && says(".pq")) ||
-         BlamesLink(job, message) || IsClash(job, message) || BlamesCrashes(status.failure(), 0);
+  return ((job.met_upheaval || WasForgotten(job, status)) && NamesOutput(message)) ||
+         (may_be_given_up && says("was withdrawn")) || (causes.refused_writes && says("Read-only")) ||
+         (!damaged_parts_.empty() && says(".pq")) || BlamesLink(job, message) || IsClash(job, message) ||
+         BlamesCrashes(status.failure(), 0);
 }
 
 bool CommandAuditor::MayStayUnknown(const std::string& name) const {

@@ -98,6 +98,8 @@ class CommandAuditor final : public CrashCounter, public OutputJudge {
   void CheckEnding(const Run& run, const JobStatus& status);
   void CheckCommit(const Run& run, const JobStatus& status);
   bool HasCause(const Run& run, const JobStatus& status) const;
+  // Whether another process has ended it, and deleted its records.
+  bool WasForgotten(const Account& job, const JobStatus& status) const;
   static bool BlamesLink(const Account& job, const std::string& message);
   // Whether its cause is to be found under its id, where another job has other options.
   bool IsClash(const Account& job, const std::string& message) const;
@@ -116,6 +118,7 @@ class CommandAuditor final : public CrashCounter, public OutputJudge {
   std::vector<Result> results_;           // In the order in which they were shown.
   std::set<const WatchedStore*> shares_;  // That have been at the output's path for everyone.
   std::map<const WatchedStore*, std::set<std::string>> live_files_;  // Of a table.
+  std::map<std::string, std::set<Address>> deleters_;                // Of each file.
   std::set<std::string> damaged_parts_;
   std::set<std::string> reached_;
 };
