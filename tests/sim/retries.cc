@@ -34,11 +34,12 @@ enum class Trouble : uint8_t {
   kRefusedCommit,
   kDamagedPart,
   kRacingClean,
-  kNoIds
+  kNoIds,
+  kNamesakes
 };
 constexpr std::array kTroubleNames{"no trouble",   "move",       "deletion",       "bare mount",
                                    "bare cluster", "no workers", "refused commit", "damaged part",
-                                   "racing clean", "few ids"};
+                                   "racing clean", "few ids",    "one id"};
 
 class Retries {
  public:
@@ -49,7 +50,7 @@ class Retries {
         has_many_jobs_(seed % kSeedsPerManyJobs == 0) {
     world_.weather = DrawFairWeather(dice_);
     clusters_.push_back(AddCluster(world_, "a", kStateUrl));
-    if (Draw("two clusters", 0.3)) AddSecondCluster();
+    if (Draw("two clusters", shares_ids() ? 1 : 0.3)) AddSecondCluster();
     if (Draw("links", 0.4)) AddLinks();
     do {
       world_.store.DeleteFolder(kInputsUrl);
@@ -75,7 +76,7 @@ class Retries {
 
     double start = 0;
     for (Shell& shell : shells_ | std::views::drop(fixed_shells)) {
-      start += shell.is_twin ? dice_.LogReal(0.001, 0.5) : dice_.LogReal(0.05, 5);
+      start += shell.is_twin || shares_ids() ? dice_.LogReal(0.001, 0.5) : dice_.LogReal(0.05, 5);
       Later(start, [this, &shell] { RunAndRetry(shell, shell.dice.Int(1, 3)); });
     }
     BeginTrouble(start);
@@ -120,6 +121,8 @@ class Retries {
     std::function<void(const Response&)> on_exit;  // While one runs.
   };
 
+  bool shares_ids() const { return trouble_ == Trouble::kNamesakes; }
+
   bool Draw(const char* feature, double chance) {
     const bool is_drawn = dice_.Chance(chance);
     if (is_drawn) mix_.emplace_back(feature);
@@ -158,13 +161,13 @@ class Retries {
   void DrawJobs() {
     const bool needs_cluster = trouble_ == Trouble::kBareCluster || trouble_ == Trouble::kNoWorkers;
     const bool lacks_ids = trouble_ == Trouble::kNoIds;
-    const double local_share = needs_cluster ? dice_.Pick({0.0, 0.3})
+    const double local_share = needs_cluster || shares_ids() ? dice_.Pick({0.0, 0.3})
                                : trouble_ == Trouble::kRacingClean || lacks_ids
                                    ? 1.0
                                    : dice_.Pick({0.0, 0.5, 1.0, 1.0});
     const double twin_share = Draw("twins", 0.4) ? 0.7 : 0;
     const double nameless_share = local_share > 0 && Draw("no ids", lacks_ids ? 1 : 0.3) ? 0.7 : 0;
-    const double namesake_share = Draw("namesakes", clusters_.size() > 1 ? 0.6 : 0.2) ? 0.6 : 0;
+    const double namesake_share = shares_ids() ? 1 : Draw("namesakes", 0.3) ? 0.6 : 0;
     std::vector<Work> drawn;
     for (int left = lacks_ids ? 6 : dice_.Int(2, 4); left > 0; --left) {
       Work work = DrawJob(dice_.Chance(local_share) ? nullptr : &clusters_[dice_.Next() % clusters_.size()]);
@@ -241,6 +244,7 @@ class Retries {
       switch (trouble_) {
         case kNone:
         case kNoIds:
+        case kNamesakes:
           return;
         case kMove:
           return upheavals_->Begin(Upheaval::kMove);
