@@ -192,6 +192,7 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   job.faulty_since = job.faulty_since.value_or(now);
   if (fault.kind() != ErrorKind::kUnavailable) {
     job.stuck_since = job.stuck_since.value_or(now);
+    job.is_held_up = false;  // The store answers, so later jobs for its rows need not wait.
   } else if (now - *job.faulty_since > kTakeOverStuckSeconds &&
              now - state_answered_at_ < 2 * kQueuePollSeconds) {
     job.is_held_up = true;
