@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "/(main|sim_test)\\.cc$")
+list(FILTER sources EXCLUDE REGEX "/(main|.*_test)\\.cc$")
 add_library(nearjoin_sim STATIC ${sources})
 target_include_directories(nearjoin_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(nearjoin_sim PUBLIC nearjoin_cluster)
@@ -14,7 +14,7 @@ target_precompile_headers(nearjoin_sim REUSE_FROM library_headers)
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nearjoin_sim CLI11::CLI11)
 
-add_executable(sim_test sim_test.cc)
+add_executable(sim_test sim_test.cc retries_test.cc)
 target_link_libraries(sim_test PRIVATE nearjoin_sim GTest::gmock_main)
 add_test(NAME sim COMMAND sim_test)
 

@@ -127,8 +127,10 @@ class Endings {
   // A second command with the same id, which stalls soon after it begins.
   void AddTwin(const Client& first) {
     const std::string host = first.job.id + "twin";
-    AddNodes(clients_.emplace_back(first.job, std::vector{host + "u"}), host, true, last_submit_at_, true);
-    const double pause_at = last_submit_at_ + dice_.LogReal(0.01, 0.5);
+    // A turn names a run, since no two commands begin in the same microsecond.
+    const double start = last_submit_at_ + dice_.LogReal(1e-5, 1e-3);
+    AddNodes(clients_.emplace_back(first.job, std::vector{host + "u"}), host, true, start, true);
+    const double pause_at = start + dice_.LogReal(0.01, 0.5);
     ++interruptions_;
     world_.timeline.After(pause_at, [this, node = host + "c"] {
       Process* paused = world_.at(node).process;

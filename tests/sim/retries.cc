@@ -48,6 +48,7 @@ class Retries {
         dice_(seed),
         trouble_(static_cast<Trouble>(seed % kTroubleNames.size())),
         has_many_jobs_(seed % kSeedsPerManyJobs == 0) {
+    if (has_many_jobs_) mix_.emplace_back("many jobs");
     world_.weather = DrawFairWeather(dice_);
     clusters_.push_back(AddCluster(world_, "a", kStateUrl));
     if (Draw("two clusters", shares_ids() ? 1 : 0.3)) AddSecondCluster();
