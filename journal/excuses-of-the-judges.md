@@ -38,7 +38,7 @@ Two more checks were wrong, and each was replaced by one that checks more. Both 
 | 21983 of 0.3.0 | It threw when `clean` ended a dead draft just after another run had got the id | It goes by the run that has the id, and also checks records such as `ending.2.json` |
 
 The simulated command without a cluster did not know the answer "unknown", and hung in seed 3599. It now exits as the real one does, which only a twin that has
-ended the job may cause.
+ended the job may cause. At first any twin excused that. Now the twin must have stored the run's ending.
 
 Seed 64592 of 0.3.0 was the product's fault. A worker that was 64 times slower spent 78 s on one tile, and its first loads waited behind that. A load excused a holder's
 other stripes for as long as it lasted, so that stripe got no copy. With a late and overtaken load no excuse, the three jobs end at 204 s, where they had missed 306 s.
@@ -62,13 +62,19 @@ In the first versions of the verdict they found the following, which the model c
 
 | Allowance | Its cause |
 |---|---|
-| A job fails or is refused, if its output was hidden, deleted or restored since it was sent | Its parts or its marker are out of reach |
+| A job fails or is refused, if its output was hidden, deleted or restored since it was sent. The error must name the output, or a file in or beside it | Its parts or its marker are out of reach |
 | An answer changes, if a restore took all its records | The manual says so. For `--state` alone, that must be a witness's answer |
-| A job without a cluster that gave up while its output was away goes on in a rerun | It could record that nowhere, and is like one that was killed |
-| Such a job for a file is superseded by a later job in the folder that replaced its own | It cannot tell lost records from those that its twin has tidied. It has published nothing |
-| Such a job is cancelled, fails, is unknown or is not found under `clean --retention 0s` | That gives up every job without a cluster |
+| A job without a cluster is cancelled, fails or is not found under `clean --retention 0s`, if `clean` wrote that run's outcome, verdict, void entry or ending | That gives up every job without a cluster |
 | A job whose output is gone is unknown under a later leader | One that never saw the marker may only lack the mount |
-| The two [open leads](open-leads.md) on a restore of `--state` | Neither changes a row |
+
+An audit found that some allowances hid bugs, and that twins never met an upheaval, since that mix failed. They do now, for tables too. These allowances are gone:
+
+- A job whose real plan a restore took may fail, or stay unknown.
+- A job without a cluster that gave up while its output was away may go on in a rerun.
+- Such a job for a file may be superseded by one in the folder that replaced its own.
+- Under `clean --retention 0s`, any such job may be cancelled, or lose its marker, and its id may get any refusal.
+
+[A second judge](a-judge-of-commands.md) sees only what users do.
 
 ## Other checks
 
