@@ -59,6 +59,8 @@ the same job". In 6, one run had two endings. Seeds 972 and 1548 lost their real
 | The first fix of that let `clean` abort a cluster's running job | 1 in 1,300 |
 | A twin trusted the verdict that `clean` wrote for its late parts, and called a committed job failed | 1 in 5,000 |
 | A superseded job was cancelled after a restore | 1 in 14,000 |
+| [A command that had published was superseded in a new file](bugs/endings-in-a-successor.md) | 1 in 4,500 |
+| [A table's successor got a copy of an ending](bugs/endings-in-a-successor.md), so a retry exited with 0 and wrote nothing | 1 in 9,000 |
 | [An unknown job held up its output](bugs/an-unknown-job-held-up-its-output.md) | 1 in 7,000 |
 
 ## Where the judge was wrong

@@ -7,6 +7,7 @@
 
 #include "delta/layout.h"
 #include "index/index_format.h"
+#include "job/admission.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "job/turn.h"
@@ -235,7 +236,9 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   const Ledger ledger(store, plan.state_url());
   if (IsIdInUseAgain(ledger, plan)) return;
   const bool keeps_records = OpenOutput(store, plan, store_pool)->KeepsRecords();
-  if (keeps_records) FaultOf([&] { ledger.CopyIfEnded(plan); }, /*gives_up=*/true);
+  // A copy must not reach a table's successor, where it would answer for the id.
+  const auto copy = [&] { Ledger(*HoldRecords(store, plan), plan.state_url()).CopyIfEnded(plan); };
+  if (keeps_records) FaultOf(copy, /*gives_up=*/true);
   ledger.Dequeue(plan.job_id());
   if (!keeps_records && !HoldsItsId(store, plan, store_pool)) ledger.Forget(plan.job_id());
 }

@@ -423,9 +423,9 @@ class Try {
   JobStatus UnlessOvertaken(const JobStatus& status) const {
     if (auto told = ledger_.ReadEnding(*plan_)) return std::move(*told);
     // If its records have gone with its ending, only the file still tells. One that was begun anew says
-    // nothing of another, in which the run may have been published. But a command without an id that proposed
-    // no commit answers only for itself.
-    const bool is_its_own = !IsNamed(*plan_) && read_.outcome == Word::kAbort;
+    // nothing of another, in which the run may have been published. But a command without an id that has
+    // proposed no commit answers only for itself.
+    const bool is_its_own = !IsNamed(*plan_) && read_.outcome == Word::kAbort && !options_.is_repeat;
     const bool is_too_late = !HasEnded(status) && read_.history == Past::kLaterTurn &&
                              (is_its_own || output_->ContinuesPinned()) && !output_->KeepsRecords();
     return is_too_late && !ledger_.ReadPlan(status.job_id()) ? Superseded(outcome_.status()) : status;

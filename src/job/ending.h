@@ -23,7 +23,8 @@ struct CommitOptions {
   // A proposal that was never stored comes from a scheduler, which has read its parts back. That may be too
   // long ago.
   bool doubts_parts = false;
-  bool gives_up = false;  // Nobody will run the job again, so it is published only if it has been.
+  bool is_repeat = false;  // An earlier try of this process may have published the job.
+  bool gives_up = false;   // Nobody will run the job again, so it is published only if it has been.
 };
 
 // Rehearses a proposal to commit, stores the outcome, and carries out the verdict. Returns the status to

@@ -61,6 +61,28 @@ class LeavingShare : public Store {
   Store* held_ = nullptr;
 };
 
+TEST(LeavingShare, AJobWithoutAClusterLeavesNoEndingInTheNextFolder) {
+  Pool pool;
+  Submission submission{.job_id = "night",
+                        .state_url = "/share/out/_nearjoin",
+                        .machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}}};
+  submission.spec.mutable_base()->set_url("/t.parquet");
+  *submission.spec.mutable_queries() = submission.spec.base();
+  submission.spec.set_out("/share/out");
+  submission.spec.set_k(1);
+  for (int calls = 0;; ++calls) {
+    LeavingShare store;
+    store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
+    const Plan plan = Admit(store, submission, pool)->plan;
+    const JobStatus ending =
+        Ledger(store, plan.state_url()).End(Commit(store, plan, Cancelled(StatusOf(plan)), {}, pool));
+    std::tie(store.calls_before, store.calls_away) = std::pair(calls, kForGood);
+    DeleteLeftovers(store, plan, pool, ending);
+    if (store.calls_before > 0) break;
+    EXPECT_FALSE(Readmit(store, plan.state_url(), "night")) << "after " << calls << " calls";
+  }
+}
+
 struct Form {
   std::string name;
   int earlier_jobs = 0;

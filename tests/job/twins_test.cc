@@ -176,6 +176,18 @@ Plan LeavePlan(Commands& commands) {
   return Ledger(commands.store, late.state_url()).Accept(following);
 }
 
+TEST(Twins, ACommandWithoutAnIdThatMayHavePublishedIsNotSupersededInANewFile) {
+  Commands commands;
+  const Plan plan = Admit(commands.store, commands.Request(""), commands.pool)->plan;
+  Outcome proposal;
+  *proposal.mutable_status() = StatusOf(plan);
+  proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+  ASSERT_EQ(Commit(commands.store, plan, proposal, {}, commands.pool).state(), JobStatus::COMMITTED);
+  commands.store.DeleteFolder("/files");
+  commands.Run("later");
+  EXPECT_TRUE(Commit(commands.store, plan, proposal, {.is_repeat = true}, commands.pool).ending_is_unknown());
+}
+
 TEST(Twins, ASecondRunIsNeverPublishedAndKeepsNoRecords) {
   for (const JobStatus::State state : {JobStatus::COMMITTED, JobStatus::CANCELLED}) {
     Commands commands;

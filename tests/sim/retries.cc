@@ -339,6 +339,7 @@ class Retries {
 
   // Then only the output remembers a job, if that has committed. Ages count up to the latest job.
   void ExpireRecords() {
+    world_.Await(kQuietSeconds, [] { return false; });
     world_.epoch_seconds += kRecordSeconds;
     RunToItsEnd(AddShell(DrawJob(nullptr)), out_);
     RunToItsEnd(AddShell(DrawJob(&clusters_.front())), out_);

@@ -21,7 +21,7 @@ TEST_F(Retries, NoSeedBreaksAPromise) {
   }
 }
 
-// Each fails with 0.4.0. It must draw what it did then, or it tests something else.
+// Each has found a bug. It must draw what it did then, or it tests something else.
 struct Story {
   const char* name;
   uint64_t seed;
@@ -55,6 +55,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Story{"AClusterAndACommandShareAnId", 296, {kFile, "one id"}},
                     Story{"AJobGivesUpWhileItsTableIsAway", 894, {kTable, "bare mount"}},
                     Story{"AFileIsDeletedUnderTwins", 662, {kFile, "deletion", "twins"}},
+                    Story{"AFileIsDeletedJustAfterItsCommit", 3115, {kFile, "deletion", "no ids"}},
+                    Story{"ATableIsDeletedWhileItsEndingIsCopied", 5469, {kTable, "deletion"}},
                     Story{"AllNodesLoseTheShare", 2435, {kTable, "bare cluster"}},
                     Story{"AStandbyCouldNotCommitEither", 270, {kTable, "refused commit"}}),
     [](const auto& story) { return story.param.name; });

@@ -358,7 +358,8 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
           proposal = std::make_shared<const Outcome>(Cancelled(proposal->status()));
         CommitOptions options = co_await OptionsFor(job, *proposal, scope).Within(scope.life());
         // The workers have read the parts back, which the leader repeats once the wait has cost as much.
-        options.doubts_parts = std::exchange(is_repeat, true) && runtime_.Now() - began > seconds_to_read;
+        options.is_repeat = std::exchange(is_repeat, true);
+        options.doubts_parts = options.is_repeat && runtime_.Now() - began > seconds_to_read;
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };
