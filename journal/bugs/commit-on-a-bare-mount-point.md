@@ -11,6 +11,10 @@ exited with 0. So did its retry once the share was back, while readers saw the o
 (`job/landmark`). A leader that lacks it writes nothing, asks the standbys, and says "try again". The leader's own history
 could not decide this, since users delete outputs.
 
+At first any name in that folder passed, and another tester showed that the workers of a running job fill the bare
+mount point. So if the client sees files that no worker leaves, the leader must see some too. To demand the same names
+would refuse a client whose `/tmp` or `/home` is merely another than the nodes', so a placeholder file still passes.
+
 **Test.** `test_nodes_that_have_all_lost_the_share_accept_no_job`.
 
 **Cost.** A few looks for each submit. A client whose own mount hangs loses 2 s, and names nothing. One that has other

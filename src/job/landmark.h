@@ -15,8 +15,9 @@ struct UnsharedFolder : Error {
   using Error::Error;
 };
 
-// The file of the output's latest result or, without one, the nearest folder around it that is not empty.
-// Nothing for a bucket, which is no mount. Users delete outputs, so a client looks again for each try.
+// The file of the output's latest result, or a new table's notice. Else the nearest folder around it that is
+// not empty, with a last slash if it has files that no worker could have left. Nothing for a bucket, which is
+// no mount. Users delete outputs, so a client looks again for each try.
 std::string FindLandmark(Store& store, const JobSpec& spec);
 
 // Throws UnsharedFolder. What this node may not look at counts as seen.

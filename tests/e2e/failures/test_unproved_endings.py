@@ -11,6 +11,7 @@ from test_bad_nodes import needs_mounts
 from test_stranded_jobs import NIGHT, ask, assert_unknown, status_of, submit
 
 SMALL = ["--threads", 1, "--memory", "1G"]
+LEFTOVERS = ["a/_data/run/_lost_its_marker", "a/data/run/part-0.pq", ".b.parquet.nearjoin/runs/run/part-0.pq"]
 
 
 def test_status_queues_no_job_again(start_cluster, small_tables, tmp_path):
@@ -44,8 +45,9 @@ def test_no_standby_takes_over_for_a_fault_that_it_meets_too(nearjoin, start_clu
 
 @needs_mounts
 @pytest.mark.parametrize("name", ["table", "file.parquet", "new/folders/table"])
+@pytest.mark.parametrize("has_leftovers", [False, True])
 def test_nodes_that_have_all_lost_the_share_accept_no_job(
-    nearjoin, start_cluster, small_tables, tmp_path, name
+    nearjoin, start_cluster, small_tables, tmp_path, name, has_leftovers
 ):
     share = tmp_path / "share"
     for earlier in "table", "file.parquet":
@@ -56,11 +58,15 @@ def test_nodes_that_have_all_lost_the_share_accept_no_job(
     wait_until(lambda: cluster.status()["leading"])
     inside = ["nsenter", "-t", str(leader["pid"]), "-m"]
     defects.restart_with(cluster, worker, launcher=inside)
+    # As workers leave them if they lose the share during other jobs.
+    for left in LEFTOVERS * has_leftovers:
+        subprocess.run([*inside, "install", "-D", "/dev/null", share / left], check=True)
+    before = subprocess.check_output([*inside, "find", share])
     join = ["join", *small_tables, "-k", 2, "--out", share / name, "--cluster", cluster.file, *NIGHT]
 
     waiting = nearjoin.start(*join, "--patience", 100)
     assert "does not see what this machine finds" in waiting.stderr.readline()
-    assert subprocess.check_output([*inside, "ls", "-A", share]) == b""
+    assert subprocess.check_output([*inside, "find", share]) == before
     subprocess.run([*inside, "umount", "--lazy", share], check=True)
     assert (waiting.wait(60), len(read_rows(share / name))) == (0, 100)
 
