@@ -35,12 +35,27 @@ it could not see a marker. A command that was not accepted had its place only wh
 run would get the old turn". But that run has the same id and options, so it is that job, as it would be had the plan been
 stored a moment sooner.
 
+## What a tester found in the first version
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Once its link was switched, a job exited with 4, and its retry replaced a later result | Nothing led from the link to the turn | The note of a linked job stays until its ending. The command itself goes on to the new file, with its age |
+| A retry lost its place if the first command could not see a link | The note was named after the resolved path | There is one for the spelling too |
+| A job hung with its home, or lost its place if that was read-only | The note had no deadline, and no other place | It is given up after 5 s, and goes to `/dev/shm`, where only its owner trusts it |
+| A late retry passed the jobs of the first twelfth of its age | The margin for a drifting clock covered the days between commands | It covers only the command's own wait. A clock that is slewed between two commands now shifts the place by that much |
+| After `--detach`, `wait` knew no job whose id only the output had | That ending was stored nowhere | The cluster keeps the copy of an ended job. A plan was not used, since it would be a job if its ending expired meanwhile |
+| A fixed id on short-lived clusters exited with 0 every night, over stale rows | Only options were compared | The output's note of inputs is compared too, and a change exits with 2. A `.parquet` file has that note only for its last job |
+| `clean` by root, or one user's ended job, locked others out of a file | The records' folders had their maker's owner and umask | They are as open as the file's folder, and `clean` moves only its own user's records |
+
+The tests are the last ones in `tests/e2e/outputs/test_retries.py`, and `test_switched_paths.py` as it was in 0.4.0.
+
 ## The cost
 
 - A cluster's draft lists one more folder, and reads the records' identity. Its client lists the output's log.
 - A command with an id creates and deletes an empty file in its home, and for a cluster one in `/dev/shm`.
 - A command without an id starts over if another job for the same rows was accepted after its interrupted one.
-- A link that is pointed elsewhere names another output. A job that ends after that exits with 4, and its retry is new.
+- A job whose link is switched while it runs writes both files, and may compute twice.
+- A home that hangs delays a command with an id by 5 s.
 - A tiny named `.parquet` job took 120, 110 and 117 ms, against 91, 103 and 111 ms with 0.4.0. That was on a crowded
   machine, and includes the other changes to endings.
 - A killed draft leaves a marker of about 100 bytes for a week, unless the output is written again.
@@ -53,3 +68,8 @@ stored a moment sooner.
   call the parts superseded while the rerun publishes them. Never to resume would cost every interrupted join its work.
   A new run that copies the parts would mend it, and was not built
   (`tests/known_issues/test_rerun_beside_a_waiting_command.py`).
+- A repeat of a committed job that is killed before its answer leaves a note. If the table is then dropped and made anew,
+  the id has that old place for a week, and is superseded (`tests/known_issues/test_note_of_a_killed_repeat.py`). That
+  note is the same as a first try's. To look at the output before leaving it would lose the place whenever the output
+  hangs, and to remember acceptances at home would lose it for each id that is used again. Either lets an earlier job
+  replace a later result, which is worse than a job that writes nothing and says so.

@@ -15,7 +15,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 | [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 17 |
 | [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 10 |
 | [A shortcut or a sample misled the search](#a-shortcut-or-a-sample-misled-the-search) | 18 |
-| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 21 |
+| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 22 |
 | [A value changed on its way between types](#a-value-changed-on-its-way-between-types) | 40 |
 | [A table's partitions had different types](#a-tables-partitions-had-different-types) | 12 |
 | [Another library was trusted](#another-library-was-trusted) | 32 |
@@ -330,6 +330,7 @@ Links, globs and other tools' folders hide what belongs to a table. See [the tab
 - [Five inputs were guessed at, and gave wrong rows](inputs-that-were-guessed.md)
 - [Links doubled a file's rows, or brought back a Delta table's deleted rows](links-among-input-files.md)
 - [Links, letter case and nesting got past the guards of an output](output-guards.md)
+- [One user's records shut others out of a shared file](records-shut-out-other-users.md)
 - [The files of a Spark stream's first batch were read before it committed](stream-without-a-committed-batch.md)
 - [Two leads on inputs that were no bugs](two-leads-on-inputs-that-were-no-bugs.md)
 

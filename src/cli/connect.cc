@@ -10,8 +10,8 @@
 namespace nearjoin {
 
 Host& StartHost(const HostOptions& options) {
-  static Host host(options);
-  return host;
+  static std::optional<Host> host;
+  return host.emplace(options);
 }
 
 MachineSettings WithDefaults(MachineSettings settings) {

@@ -8,7 +8,7 @@
 
 namespace nearjoin {
 
-// It is never destroyed, so that neither Ctrl-C nor an error has to wait for running work.
+// Only the next one destroys it, so that neither Ctrl-C nor an error has to wait for running work.
 Host& StartHost(const HostOptions& options);
 
 MachineSettings WithDefaults(MachineSettings settings);

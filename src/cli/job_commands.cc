@@ -93,12 +93,19 @@ void Follow(Client& client, const JobStatus& status, Console& console) {
 }
 
 JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings,
-                 const Console& console) {
+                 WaitingCommand& command, const Console& console) {
   ProgressLine progress;
   const auto show = [&](const JobStatus& waiting) {
     if (!console.quiet) progress.Show(waiting);
   };
-  JobStatus status = client.Submit(job_id, settings.spec, settings.min_workers, settings.schedule, show);
+  JobStatus status;
+  try {
+    status =
+        client.Submit(job_id, settings.spec, settings.min_workers, settings.schedule, command.Age(), show);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUnavailable) command.NoteRefusal();
+    throw;
+  }
   if (!settings.job_id.empty() && HasEnded(status)) {
     spdlog::warn("job {} has already ended, and this is its report; to run it again, give a new --job-id",
                  job_id);
@@ -113,13 +120,14 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& cons
 }
 
 // A command that must wait for its output keeps its place.
-void ResolveOutput(JobSettings& settings) {
+void ResolveOutput(JobSettings& settings, WaitingCommand& command) {
   StorePatience patience(settings);
-  std::optional<WaitingCommand> waiting;
   while (const auto fault = FaultOf([&] { settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec); },
                                     /*gives_up=*/true)) {
-    if (fault->kind() != ErrorKind::kUnavailable) throw Error(*fault);
-    if (!waiting && !settings.job_id.empty()) waiting.emplace(settings.job_id, settings.spec);
+    if (fault->kind() != ErrorKind::kUnavailable) {
+      command.NoteRefusal();
+      throw Error(*fault);
+    }
     JobStatus status;
     SetWaitingForStore(status, fault->what());
     patience(status);
@@ -127,34 +135,49 @@ void ResolveOutput(JobSettings& settings) {
   }
 }
 
-void RunInProcess(JobSettings settings, Console& console) {
-  const std::string out = settings.spec.out();
-  ResolveOutput(settings);
+// Empty if it was interrupted, which it has reported.
+std::optional<JobStatus> RunOnce(const JobSettings& settings, WaitingCommand& command, bool is_linked,
+                                 Console& console) {
   Client client = StartInProcess(settings.spec, settings.machine, settings.cluster.patience_seconds);
-  const auto follow = [&](const JobStatus& accepted) {
-    JobStatus ending = AwaitEnding(client, accepted, console, StorePatience(settings));
-    if (ending.state() == JobStatus::COMMITTED) RequireLinkLeadsTo(out, settings.spec.out());
-    ending.set_out(out);
-    ReportOutcome(ending, console);
-  };
   const char* hint = "run the same command again to go on from here";
   std::optional<JobStatus> status;
   try {
-    status = Submit(client, settings.job_id, settings, console);
-    return follow(*status);
-  } catch (const Interrupted&) {
-    if (!status) return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
+    status = Submit(client, settings.job_id, settings, command, console);
+    // Once a link is switched, only the note leads a retry to the job's turn.
+    if (!is_linked) command.NoteAcceptance();
+    return AwaitEnding(client, *status, console, StorePatience(settings));
+  } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch)
   }
   // This exit code says that the output is as it was, so a job that has begun to commit is seen to its end.
   try {
-    status = client.Halt(status->job_id());
-    if (status->state() == JobStatus::QUEUED)
-      return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
+    if (status) status = client.Halt(status->job_id());
+    if (!status || status->state() == JobStatus::QUEUED) {
+      console.Fail(ExitCode::kInterrupted, "interrupted", hint);
+      return std::nullopt;
+    }
     if (!HasEnded(*status))
       spdlog::warn("the job is already ending; press Ctrl-C again to leave without waiting");
-    follow(*status);
+    return AwaitEnding(client, *status, console, StorePatience(settings));
   } catch (const Interrupted&) {
     console.Fail(ExitCode::kInterrupted, "interrupted again, so the job may have committed", hint);
+    return std::nullopt;
+  }
+}
+
+// Readers go by the link. If that has been switched, the job also writes the file to which it leads now.
+void RunInProcess(const JobSettings& asked, Console& console) {
+  const std::string& out = asked.spec.out();
+  for (WaitingCommand command(asked.job_id, asked.spec);; command.BeginAgain()) {
+    JobSettings settings = asked;
+    ResolveOutput(settings, command);
+    const bool is_linked = settings.spec.out() != out;
+    auto ending = RunOnce(settings, command, is_linked, console);
+    if (!ending) return;
+    if (ending->state() == JobStatus::COMMITTED && is_linked && !IsSamePlace(out, settings.spec.out()))
+      continue;
+    command.NoteAcceptance();
+    ending->set_out(out);
+    return ReportOutcome(*ending, console);
   }
 }
 
@@ -177,7 +200,11 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
   console.Record({{"job_id", job_id}});
   std::optional<JobStatus> accepted;
   try {
-    accepted = Submit(client, job_id, settings, console);
+    {
+      WaitingCommand command(job_id, settings.spec, client.key());
+      accepted = Submit(client, job_id, settings, command, console);
+      command.NoteAcceptance();
+    }
     if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
     if (accepted->late()) spdlog::warn("{}", DescribeLateness(*accepted));
     console.Record(JobToJson(*accepted));

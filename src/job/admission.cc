@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "job/commit.h"
+#include "job/input_notes.h"
 #include "job/input_paths.h"
 #include "job/landmark.h"
 #include "job/ledger.h"
@@ -22,6 +23,7 @@
 #include "plan/status.h"
 #include "planner/old_plans.h"
 #include "planner/planner.h"
+#include "store/access.h"
 #include "store/url.h"
 #include "table/packed_files.h"
 #include "table/snapshot.h"
@@ -47,6 +49,7 @@ void TakePlaceOfFirstTry(const Ledger& ledger, Submission& submission) {
   const int64_t head_start_us = first_us - submission.age_us();
   if (first_us == 0 || head_start_us <= 0) return;
   submission.submitted_us -= head_start_us;
+  submission.head_start_us += head_start_us;
   submission.age_us = [=, own = submission.age_us] { return own() + head_start_us; };
 }
 
@@ -82,8 +85,10 @@ class TurnTaker {
 
   Rivals Look() const {
     const Ledger ledger(store_, draft_.state_url());
-    return FindRivals(*held_, draft_, *output_, ReadPlans(ledger, ledger.OlderQueuedJobs(), pool_),
-                      submission_.age_us, pool_);
+    Rivals rivals = FindRivals(*held_, draft_, *output_, ReadPlans(ledger, ledger.OlderQueuedJobs(), pool_),
+                               submission_.age_us, pool_);
+    rivals.head_start_us = submission_.head_start_us;
+    return rivals;
   }
 
   void Mark(Plan& draft, Rivals rivals) {
@@ -92,6 +97,10 @@ class TurnTaker {
         is_local ? RecordsName{draft.state_url()} : RecordsName::Read(store_, draft.state_url());
     // Before any folder is made, and again once the marker has shown where writes go.
     RequireLandmark(store_, draft.spec(), submission_.landmark);
+    // All who may replace the file keep their records there.
+    if (is_local && draft.spec().single_file()) {
+      for (const char* folder : {"", "/jobs"}) MakeSharedFolder(draft.state_url() + folder);
+    }
     // A folder that is missing can be held only once it is made, and another may have come in its place.
     if (const std::string& out = draft.spec().out(); !IsS3(out) && !HoldsAResult(draft)) {
       PutProbe(store_, draft, records);
@@ -218,6 +227,24 @@ std::optional<Admission> FindInOutput(Store& store, const Plan& request, const P
   if (found == nullptr) return std::nullopt;
   throw Error(ErrorKind::kUnavailable,
               std::format("an ended run of job {} has left its plan", request.job_id()));
+}
+
+// For an id that only the output knows. Its command may be no retry but the next night's, which must not be
+// told that today's rows are there. Otherwise a cluster holds the id from now on.
+void Adopt(Store& store, Plan request, const JobSpec& spec, const JobStatus& ending, Pool& store_pool) {
+  const std::string note = OpenOutput(store, request, store_pool)->InputsOf(ending);
+  // Inputs may be deleted once their job has committed.
+  if (Inputs inputs; !note.empty() && !FaultOf([&] { inputs = ListInputs(store, spec, store_pool); })) {
+    OpenInputs(request, inputs, store, store_pool);
+    if (const auto url = FindChangedInput(note, request)) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("job id '{}' has written {} before, and {} has changed since", request.job_id(),
+                              spec.out(), *url),
+                  "that job has committed; give each new one its own --job-id");
+    }
+  }
+  if (request.state_url() != LocalStateUrl(spec))
+    Ledger(store, request.state_url()).CopyEnding(request.spec(), ending);
 }
 
 // For a draft whose plan is not stored. A store that has turned it down may also keep the marker.
@@ -358,8 +385,15 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
   if (named) {
     const auto held = HoldRecords(store, plan);
     auto earlier = Readmit(*held, plan.state_url(), plan.job_id());
-    if (auto committed = FindInOutput(*held, plan, earlier ? &earlier->plan : nullptr, store_pool))
+    // A command that waits for workers can still be cancelled, and does not read the output at each try.
+    if (!earlier && submission.machines.empty() && submission.min_workers == 0) {
+      RequireOutsideState(plan);
+      return std::nullopt;
+    }
+    if (auto committed = FindInOutput(*held, plan, earlier ? &earlier->plan : nullptr, store_pool)) {
+      Adopt(*held, plan, submission.spec, *committed->ending, store_pool);
       return committed;
+    }
     if (earlier && HasLostItsMarker(*held, earlier->plan)) {
       // That run can never commit, but nothing says that it is over. Its retry is a new one with its turn.
       unmarked = std::move(earlier->plan);
@@ -431,6 +465,8 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   Plan accepted;
   try {
     OpenOutput(store, draft, store_pool)->Prepare();
+    if (draft.spec().single_file() && draft.state_url() == LocalStateUrl(draft.spec()))
+      MakeSharedFolder(draft.state_url() + "/queue");
     accepted = ledger.Accept(draft);
   } catch (const Error& error) {
     // Another submit may have had the job accepted since the draft began, and then it cannot be refused.

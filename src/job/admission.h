@@ -40,6 +40,7 @@ struct Submission {
   const Plan* earlier_draft = nullptr;  // Of this command, whose turn holds.
   size_t other_jobs = 0;                // That are submitted and have not ended.
   std::string landmark = {};            // See job/landmark.h.
+  int64_t head_start_us = 0;            // The part of its age that an earlier command has passed on.
 };
 
 // Whether a submit and a later one may share an id, and the refusal of the second if they may not.

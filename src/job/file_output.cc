@@ -55,6 +55,7 @@ struct Writer {
 struct Footer {
   std::vector<Writer> jobs;  // The first wrote this file.
   std::string report;        // Of the first.
+  std::string inputs;        // Likewise.
   int64_t submitted_us = 0;  // Likewise.
 };
 
@@ -147,6 +148,13 @@ class FileOutput : public Output {
     }
     if (refusal) throw Error(*refusal);
     return std::nullopt;
+  }
+
+  std::string InputsOf(const JobStatus& earlier_run) const override {
+    auto object = store_.Stat(url_);
+    const Footer footer = FooterOf(object);
+    const bool has_them = !footer.jobs.empty() && footer.jobs.front().run == earlier_run.run_id();
+    return has_them && (KeepsRecords() || footer.jobs.front().has_cluster) ? footer.inputs : "";
   }
 
   bool HasOtherRun() const override { return NamesOtherRun(ReadFooter()); }
@@ -341,7 +349,8 @@ class FileOutput : public Output {
                                     ? *notes->Get(kDigestsKey)
                                     : DigestOfNote(notes->Get(kOptionsNote).ValueOr(""));
     Footer footer{.jobs = ParseWriters(*notes->Get(kJobsKey), digests),
-                  .report = notes->Get(kReportKey).ValueOr("")};
+                  .report = notes->Get(kReportKey).ValueOr(""),
+                  .inputs = notes->Get(kInputsNote).ValueOr("")};
     footer.submitted_us = footer.jobs.front().turn;
     return footer.submitted_us == 0 ? Footer() : footer;
   }

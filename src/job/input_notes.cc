@@ -35,4 +35,15 @@ std::map<std::string, std::string> NotesOf(const Plan& plan) {
   return {{kInputsNote, inputs.dump()}, {kOptionsNote, ToJson(options)}};
 }
 
+std::optional<std::string> FindChangedInput(const std::string& note, const Plan& plan) {
+  const json then = json::parse(note, nullptr, /*allow_exceptions=*/false);
+  const json now = json::parse(NotesOf(plan).at(kInputsNote));
+  for (const char* input : {"queries", "base", "exclude"}) {
+    const json::json_pointer fingerprint(std::format("/{}/fingerprint", input));
+    if (then.contains(fingerprint) && now.contains(fingerprint) && then[fingerprint] != now[fingerprint])
+      return now[input]["url"].get<std::string>();
+  }
+  return std::nullopt;
+}
+
 }  // namespace nearjoin

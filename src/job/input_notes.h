@@ -3,6 +3,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 #include "plan/plan.pb.h"
@@ -15,5 +16,7 @@ inline constexpr const char* kOptionsNote = "nearjoinOptions";
 nlohmann::json DescribeInput(const Snapshot& input);
 // Both notes, as JSON. The inputs go by the name of the option that gave each.
 std::map<std::string, std::string> NotesOf(const Plan& plan);
+// The URL of a table that has other files in the plan than in that note of inputs.
+std::optional<std::string> FindChangedInput(const std::string& note, const Plan& plan);
 
 }  // namespace nearjoin

@@ -417,14 +417,18 @@ std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
 }
 
 void Ledger::CopyIfEnded(const Plan& plan) const {
-  const auto ending = JobRunOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
+  auto ending = JobRunOf(plan) == plan.job_id() ? std::nullopt : ReadEnding(plan);
   if (!ending || !store_.Stat(JobFile(state_url_, plan.job_id(), kPlanName))) return;
+  ending->set_run_id(JobRunOf(plan));
+  CopyEnding(plan.spec(), *ending);
+}
+
+void Ledger::CopyEnding(const JobSpec& spec, const JobStatus& ending) const {
   EndedJob copy;
   copy.set_format_version(FormatVersionOf(copy));
-  *copy.mutable_spec() = plan.spec();
-  *copy.mutable_status() = *ending;
-  copy.mutable_status()->set_run_id(JobRunOf(plan));
-  store_.Put(JobFile(state_url_, plan.job_id(), std::format("{}{}.json", kCopy, JobRunOf(plan))),
+  *copy.mutable_spec() = spec;
+  *copy.mutable_status() = ending;
+  store_.Put(JobFile(state_url_, ending.job_id(), std::format("{}{}.json", kCopy, ending.run_id())),
              ToJson(copy));
 }
 

@@ -91,6 +91,8 @@ class Ledger {
   // A late deletion of an earlier job's records may take those of the next with its id. So the request and
   // the ending of a job get a copy, under a name that no other run has.
   void CopyIfEnded(const Plan& plan) const;
+  // Such a copy alone holds the id of a run that has no other records here.
+  void CopyEnding(const JobSpec& spec, const JobStatus& ending) const;
   std::optional<std::pair<Plan, JobStatus>> ReadEndedCopy(const std::string& job_id) const;
 
   // When the last job was submitted that an earlier release let replace this .parquet output. 0 if none was.

@@ -8,13 +8,15 @@
 #include "job/commit.h"
 #include "job/turn.h"
 #include "plan/folders.h"
+#include "store/access.h"
 #include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
 // A plan alone is a job that has not ended, so it is the last to come and the first to go.
-void MoveRecords(Store& store, const std::string& from, const std::string& to) {
+void MoveRecords(Store& store, const std::string& from, const JobSpec& spec) {
+  const std::string to = FindSideFolder(spec);
   std::vector<ObjectInfo> files = store.List(from + "/jobs");
   // Reports name the lists of skipped rows where they are.
   std::erase_if(files, [&](const ObjectInfo& file) {
@@ -22,30 +24,21 @@ void MoveRecords(Store& store, const std::string& from, const std::string& to) {
   });
   std::ranges::stable_partition(files, [](const ObjectInfo& file) { return !file.url.ends_with(kPlanName); });
   std::ranges::move(store.List(from + "/queue"), std::back_inserter(files));
+  if (files.empty()) return;
+  for (const char* folder : {"", "/jobs", "/queue"}) MakeSharedFolder(to + folder);
   for (const ObjectInfo& file : files) {
     if (const auto bytes = store.Get(file.url)) store.PutIfAbsent(to + file.url.substr(from.size()), *bytes);
   }
+  for (const std::string& job_id : store.ListNames(from + "/jobs"))
+    KeepAsPrivateAs(JobFile(to, job_id, ""), spec.out());
   std::ranges::reverse(files);
   FaultOf([&] {
     for (const ObjectInfo& file : files) store.Delete(file.url);
-    if (!files.empty()) store.DeleteEmptyFolders(from);
+    store.DeleteEmptyFolders(from);
   });
 }
 
-}  // namespace
-
-JobSpec ResolveLinkedOutput(Store& store, JobSpec spec) {
-  if (!spec.single_file() || IsS3(spec.out())) return spec;
-  if (IsLinkToNothing(spec.out()))
-    throw Error(ErrorKind::kUsage, std::format("{} is a link to nothing", spec.out()),
-                "repair or remove the link");
-  GatherRecords(store, spec);
-  spec.set_out(FileBehindLinks(spec.out()));
-  return spec;
-}
-
-void GatherRecords(Store& store, const JobSpec& spec) {
-  if (IsS3(spec.out())) return;
+std::set<std::string> FindRecordsBesideLinks(Store& store, const JobSpec& spec) {
   const std::string beside_file = FindSideFolder(spec);
   std::set<std::string> others{LocalStateUrl(spec)};
   // A folder that may not be read has no records of this user.
@@ -57,16 +50,28 @@ void GatherRecords(Store& store, const JobSpec& spec) {
         others.insert(named.url);
     }
   });
-  for (const std::string& other : others) {
-    if (!IsSamePlace(other, beside_file)) FaultOf([&] { MoveRecords(store, other, beside_file); });
-  }
+  std::erase_if(others, [&](const std::string& other) { return IsSamePlace(other, beside_file); });
+  return others;
 }
 
-void RequireLinkLeadsTo(const std::string& link, const std::string& file) {
-  if (link == file || IsSamePlace(link, file)) return;
-  throw Error(ErrorKind::kUnavailable,
-              std::format("{} no longer leads to {}, which has the result", link, file),
-              "run the command again to write the file to which it leads now");
+}  // namespace
+
+JobSpec ResolveLinkedOutput(Store& store, JobSpec spec) {
+  if (!spec.single_file() || IsS3(spec.out())) return spec;
+  if (IsLinkToNothing(spec.out()))
+    throw Error(ErrorKind::kUsage, std::format("{} is a link to nothing", spec.out()),
+                "repair or remove the link");
+  for (const std::string& other : FindRecordsBesideLinks(store, spec))
+    FaultOf([&] { MoveRecords(store, other, spec); });
+  spec.set_out(FileBehindLinks(spec.out()));
+  return spec;
+}
+
+void GatherRecords(Store& store, const JobSpec& spec) {
+  if (IsS3(spec.out())) return;
+  for (const std::string& other : FindRecordsBesideLinks(store, spec)) {
+    if (!IsOfAnotherUser(other + "/jobs")) FaultOf([&] { MoveRecords(store, other, spec); });
+  }
 }
 
 }  // namespace nearjoin

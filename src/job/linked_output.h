@@ -9,14 +9,12 @@
 
 namespace nearjoin {
 
-// For a command without a cluster, before anything else. It also calls GatherRecords.
+// For a command without a cluster, before anything else. Earlier releases kept the records beside the link.
+// This moves them beside the file, from the link that is the output, and from any that an unfinished job's
+// marker names. It is safe to repeat.
 JobSpec ResolveLinkedOutput(Store& store, JobSpec spec);
 
-// Earlier releases kept the records beside the link. This moves them beside the file, from the link that is
-// the output, and from any that an unfinished job's marker names. It is safe to repeat.
+// The same move for a clean-up. It leaves another user's records, whose copies would not be theirs.
 void GatherRecords(Store& store, const JobSpec& spec);
-
-// Before a commit is told, since readers go by the link. Throws kUnavailable.
-void RequireLinkLeadsTo(const std::string& link, const std::string& file);
 
 }  // namespace nearjoin

@@ -47,6 +47,9 @@ class Output {
   // The run with this plan's id and options, if the output's history has it. Throws kUsage if a run with that
   // id may have been this job and its options are lost, or if it holds the id with other options.
   virtual std::optional<JobStatus> FindEarlierRun() const { return std::nullopt; }
+  // Its note of inputs, as in job/input_notes.h. Empty if that is gone, or the history stands for its
+  // records.
+  virtual std::string InputsOf(const JobStatus& /*earlier_run*/) const { return ""; }
   // Whether the history holds the id for another run, so that this one must never be published.
   virtual bool HasOtherRun() const { return false; }
 

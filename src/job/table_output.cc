@@ -125,6 +125,11 @@ class TableOutput : public Output {
     return std::nullopt;
   }
 
+  std::string InputsOf(const JobStatus& earlier_run) const override {
+    const delta::Json inputs = NoteAt(store_, url_, earlier_run.report().version(), kInputsNote);
+    return inputs.is_null() ? "" : inputs.dump();
+  }
+
   ending::Past ReadHistory() override {
     const delta::Standing standing = publisher_.Read();
     version_ = standing.version;

@@ -110,7 +110,8 @@ int64_t EarliestAcceptance(const Output& output, int64_t turn) {
 void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interval began, int64_t latest_us,
                 int64_t age_us) {
   const int64_t looked_us = latest_us + rivals.waited_us + (age_us - rivals.waited_us) / kAgePerMostDrift;
-  const int64_t margin_us = began.latest_us + age_us / kAgePerMostDrift;
+  // A retry may come days later, and a margin for that time would let it pass hours of later jobs.
+  const int64_t margin_us = began.latest_us + (age_us - rivals.head_start_us) / kAgePerMostDrift;
   // A turn that is yet to come says nothing of when its job began: some clock was wrong, or has been set
   // back.
   const auto began_later = [&](int64_t turn) {

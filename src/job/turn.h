@@ -34,7 +34,8 @@ struct Rivals {
   };
   std::vector<Unfinished> unfinished;
   Output::Pinned pinned;
-  int64_t waited_us = 0;  // The age of its command, when it had seen these.
+  int64_t waited_us = 0;      // The age of its command, when it had seen these.
+  int64_t head_start_us = 0;  // The part of that which an earlier command has passed on.
 
   // Whether one of the unfinished has a later turn than that job, for the same rows.
   bool Follow(const Plan& job) const;

@@ -13,7 +13,6 @@
 #include "job/admission.h"
 #include "job/commit.h"
 #include "job/landmark.h"
-#include "node/waiting_command.h"
 #include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/status.h"
@@ -112,14 +111,8 @@ class Client::Caller : public Node {
     NoteSurveyed(from);
   }
 
-  // Before a submit, which must not outlast what this returns.
-  std::unique_ptr<WaitingCommand> JoinWaitingCommands(const std::string& job_id, const JobSpec& spec) {
-    if (job_id.empty()) return nullptr;
-    auto command = std::make_unique<WaitingCommand>(job_id, spec, options_.key);
-    const double age_seconds = command->AgeSeconds();
-    first_began_at_ = runtime_.Now() - age_seconds;
-    return command;
-  }
+  // Before a submit.
+  void BeginEarlier(double seconds) { first_began_at_ = runtime_.Now() - seconds; }
 
   void OnConnectionLoss(const Address& coordinator, const Error& cause) {
     if (outcome_) return;
@@ -280,7 +273,7 @@ class Client::Caller : public Node {
   bool sees_output_ = true;
 };
 
-Client::Client(Host& host, ClientOptions options) : host_(host) {
+Client::Client(Host& host, ClientOptions options) : host_(host), key_(options.key) {
   host.Add(options.in_process ? "client" : host.address(), [&](Runtime& runtime) {
     auto caller = std::make_unique<Caller>(runtime, std::move(options));
     caller_ = caller.get();
@@ -297,7 +290,8 @@ Response Client::Call(Request request) {
 }
 
 JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
-                         const Schedule& schedule, const std::function<void(const JobStatus&)>& on_waiting) {
+                         const Schedule& schedule, CommandAge age,
+                         const std::function<void(const JobStatus&)>& on_waiting) {
   Request request;
   request.mutable_submit()->set_job_id(job_id);
   *request.mutable_submit()->mutable_spec() = spec;
@@ -309,17 +303,12 @@ JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_
     throw Error(ErrorKind::kUsage, "the job's Iceberg tables have too many files",
                 "compact them, or give their scans a filter");
   }
-  const auto waiting = caller_->JoinWaitingCommands(job_id, spec);
+  caller_->BeginEarlier(age.seconds);
+  request.mutable_submit()->set_head_start_us(static_cast<int64_t>(age.head_start_seconds * 1e6));
   Response response;
-  try {
-    while ((response = Call(request)).has_unconfirmed()) {
-      if (on_waiting) on_waiting(response.unconfirmed());
-    }
-  } catch (const Error& error) {
-    if (waiting && error.kind() != ErrorKind::kUnavailable) waiting->NoteRefusal();
-    throw;
+  while ((response = Call(request)).has_unconfirmed()) {
+    if (on_waiting) on_waiting(response.unconfirmed());
   }
-  if (waiting) waiting->NoteAcceptance();
   return response.job();
 }
 

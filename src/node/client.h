@@ -11,6 +11,7 @@
 
 #include "cluster/runtime.h"
 #include "node/host.h"
+#include "node/waiting_command.h"
 
 namespace nearjoin {
 
@@ -28,9 +29,11 @@ class Client {
  public:
   Client(Host& host, ClientOptions options);
 
+  const std::string& key() const { return key_; }
+
   // Returns when the job is accepted. Until a first worker has found the state folder, it tells `on_waiting`.
   JobStatus Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers = 0,
-                   const Schedule& schedule = {},
+                   const Schedule& schedule = {}, CommandAge age = {},
                    const std::function<void(const JobStatus&)>& on_waiting = {});
   // Returns when the job has ended, or after `wait`.
   JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
@@ -53,6 +56,7 @@ class Client {
   Response Call(Request request);
 
   Host& host_;
+  std::string key_;
   Caller* caller_ = nullptr;  // Owned by the host.
 };
 

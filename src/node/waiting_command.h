@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,33 +14,42 @@
 
 namespace nearjoin {
 
+struct CommandAge {
+  double seconds = 0;             // Since the first command for the job began.
+  double head_start_seconds = 0;  // The part of that before this one began.
+};
+
 class WaitingCommand {
  public:
-  // The cluster's `key` keeps other users from forging a name, so without one only the home counts.
+  // Without an id it has no retry, and leaves no note. The cluster's `key` keeps other users from forging a
+  // name, so without one only this user's notes count.
   WaitingCommand(const std::string& job_id, const JobSpec& spec, const std::string& key = "");
   ~WaitingCommand();
   WaitingCommand(const WaitingCommand&) = delete;
   WaitingCommand& operator=(const WaitingCommand&) = delete;
 
-  // How long ago the first of those commands began.
-  double AgeSeconds() const;
+  CommandAge Age() const;
+  // What follows counts as a retry of the command so far.
+  void BeginAgain();
 
-  // The job's records have its turn now.
-  void NoteAcceptance() const;
+  // Records that any retry will find have its turn now.
+  void NoteAcceptance();
   // It takes no place, but an earlier command keeps its own.
-  void NoteRefusal() const;
+  void NoteRefusal();
 
  private:
-  void LeaveNote(const std::filesystem::path& folder, const std::string& key);
-  std::string SignedName(const std::string& key, const std::string& time) const;
+  // False if its own note could not be left.
+  bool VisitFolder(const std::filesystem::path& folder, const std::string& key, bool leaves_note);
+  // One for each name of the job.
+  std::vector<std::string> SignedNames(const std::string& key, const std::string& time) const;
   // Whether that is a name for this job. `age_us` counts if its time is by another clock.
   bool Follow(const std::string& name, const std::string& key, int64_t age_us);
 
-  const int64_t began_us_;
+  int64_t began_us_;
   const std::string clock_;
-  const std::string job_;
+  std::set<std::string> names_of_job_;
   int64_t head_start_us_ = 0;
-  int socket_ = -1;
+  std::vector<int> sockets_;
   std::vector<std::filesystem::path> own_notes_;
   std::vector<std::filesystem::path> earlier_notes_;
 };

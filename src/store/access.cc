@@ -11,6 +11,14 @@
 namespace nearjoin {
 namespace {
 
+std::optional<struct stat> StatusOf(const std::string& path) {
+  if (IsS3(path)) return std::nullopt;
+  return WithDeadline(path, [path] {
+    struct stat status{};
+    return stat(path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+  });
+}
+
 void Restrict(const std::string& folder, const std::string& file) {
   struct stat model{};
   struct stat own{};
@@ -38,6 +46,16 @@ void MakeAsOpenAsParent(const std::string& folder) {
         fchown(made.fd(), parent.st_uid, parent.st_gid) == 0 || fchown(made.fd(), -1, parent.st_gid) == 0;
     if (has_group || (parent.st_mode & S_IWOTH) != 0) fchmod(made.fd(), parent.st_mode & ALLPERMS);
   });
+}
+
+void MakeSharedFolder(const std::string& folder) {
+  const auto parent = StatusOf(folder.substr(0, folder.rfind('/')));
+  if (parent && (parent->st_mode & S_ISVTX) == 0) MakeAsOpenAsParent(folder);
+}
+
+bool IsOfAnotherUser(const std::string& path) {
+  const auto status = StatusOf(path);
+  return status && status->st_uid != geteuid();
 }
 
 void KeepAsPrivateAs(const std::string& folder, const std::string& file) {

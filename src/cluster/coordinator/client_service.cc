@@ -53,6 +53,7 @@ void RequireMarker(GuardedStore& store, Store& held, const Plan& draft) {
 
 std::string KeyOf(Request::Submit submit) {
   submit.clear_landmark();
+  submit.clear_head_start_us();
   return submit.SerializeAsString();
 }
 
@@ -94,6 +95,7 @@ Detached ClientService::OnRequest(Address client, Request request) {
           std::ranges::count(pending->second.callers, client, &Caller::first) == 0) {
         pending->second.asked_us = asking.asked_us;
         pending->second.asked_at = asking.asked_at;
+        pending->second.submit.set_head_start_us(submit.head_start_us());
       }
       pending->second.callers.push_back(callers.front());
       if (!is_first) co_return;
@@ -310,6 +312,8 @@ ClientService::Pending ClientService::FirstCommand(Pending one) const {
   for (auto [other, end] = put_off_.equal_range(one.submit.job_id()); other != end; ++other) {
     if (other->second.asked_at >= one.asked_at || !IsSameJob(other->second.submit.spec(), one.submit.spec()))
       continue;
+    one.submit.set_head_start_us(one.submit.head_start_us() +
+                                 static_cast<int64_t>((one.asked_at - other->second.asked_at) * 1e6));
     one.asked_us = other->second.asked_us;
     one.asked_at = other->second.asked_at;
   }
@@ -328,7 +332,8 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
                           .experience = queue_.CurrentExperience(),
                           .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at),
                           .other_jobs = queue_.jobs().size() + pending_.size() - 1,
-                          .landmark = submit.landmark()};
+                          .landmark = submit.landmark(),
+                          .head_start_us = first.submit.head_start_us()};
     // Without these it only looks for an earlier job with this id.
     if (roster_.complete() && !Obstacle(submit)) {
       submission.machines = roster_.Machines();

@@ -1,14 +1,20 @@
 """An id has the turn of its first try, however its retry is spelled and wherever that runs."""
 
 import json
+import os
 import shutil
 import signal
+import subprocess
+import time
 
 import defects
+import numpy as np
+import pyarrow.parquet as pq
 import pytest
 from defects import A_PART, THE_OUTCOME, Before, killed_at, paused_after
 from harness import INPUT, SUPERSEDED, UNAVAILABLE, USAGE, wait_until
-from oracle import read_table
+from oracle import make_table, read_table
+from test_outputs import AS_NOBODY
 
 NIGHT = ["--job-id", "night", "-k", 1]
 SMALL = ["--threads", 1, "--memory", "1G"]
@@ -253,3 +259,119 @@ def test_a_cluster_spares_a_namesake_in_other_records_at_its_path(nearjoin, star
         cluster.down()
         state.rename(tmp_path / machine)
         assert k_of(out) == k
+
+
+@pytest.mark.parametrize("first", ["killed", "paused", "paused, without an id"])
+def test_a_job_keeps_its_turn_when_its_link_is_switched(nearjoin, join, linked, first):
+    file, link = linked
+    night = [*join, link, *(["-k", 1] if "without" in first else NIGHT)]
+    job = paused_after(nearjoin, A_PART, *night)
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+    link.unlink()
+    link.symlink_to(shutil.copy(file, file.with_name("green.parquet")))
+    nearjoin.run(*join, link, "-k", 2)
+    if first == "killed":
+        job.kill()
+        job.wait()
+        job = nearjoin.start(*night)
+    job.send_signal(signal.SIGCONT)
+    assert (job.wait(60), k_of(link)) == (SUPERSEDED, 2)
+
+
+def test_a_command_keeps_its_place_if_it_could_not_see_a_link(nearjoin, start_cluster, join, tmp_path):
+    cluster, out = start_cluster(1, *SMALL), tmp_path / "current/out"
+    cluster.kill(cluster.coordinators[0])
+    nearjoin.run(*join, out, *NIGHT, "--cluster", cluster.file, "--patience", 0.5, code=UNAVAILABLE)
+    cluster.restart(cluster.coordinators[0])
+    (tmp_path / "v1").mkdir()
+    out.parent.symlink_to("v1")
+    nearjoin.run(*join, out, "-k", 2)
+
+    nearjoin.run(*join, out, *NIGHT, "--cluster", cluster.file, code=SUPERSEDED)
+    assert k_of(out) == 2
+
+
+def test_a_retry_passes_no_more_jobs_for_coming_late(nearjoin, join, tmp_path):
+    out = tmp_path / "out"
+    nearjoin.run(*join, out, "-k", 3)
+    killed_at(nearjoin, Before("*/plan.json"), *join, out, *NIGHT)
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+    nearjoin.run(*join, out, "-k", 2)
+    time.sleep(10)
+
+    nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED)
+    assert k_of(out) == 2
+
+
+def test_a_job_needs_no_home_that_answers(nearjoin, join, tmp_path):
+    (switch := tmp_path / "switch").touch()
+    env = defects.hanging_disk(tmp_path / "home", switch) | {"XDG_STATE_HOME": tmp_path / "home"}
+    nearjoin.run(*join, tmp_path / "out", *NIGHT, env=env)
+    assert k_of(tmp_path / "out") == 1
+
+
+def test_a_command_keeps_its_place_without_a_home(nearjoin, join, tmp_path):
+    (home := tmp_path / "no folder").touch()
+    night, env = [*join, tmp_path / "out", *NIGHT], {"XDG_STATE_HOME": home}
+    job = paused_after(nearjoin, Before("*/plan.json"), *night, env=env)
+    time.sleep(0.5)  # Commands that begin together may come in either order.
+    nearjoin.run(*join, tmp_path / "out", "-k", 2)
+    job.kill()
+    job.wait()
+
+    nearjoin.run(*night, env=env, code=SUPERSEDED)
+    assert k_of(tmp_path / "out") == 2
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+def test_a_cluster_holds_an_id_that_it_has_found_in_the_output(nearjoin, start_cluster, join, tmp_path, name):
+    out, cluster = tmp_path / name, start_cluster(1, *SMALL)
+    client = ["--cluster", cluster.file]
+    run_id = nearjoin.json(*join, out, *NIGHT)["run_id"]
+    nearjoin.run(*join, out, *NIGHT, *client, "--detach")
+    defects.restart_with(cluster, cluster.coordinators[0])
+
+    assert nearjoin.json("wait", "night", *client)["run_id"] == run_id
+    nearjoin.run(*join, out, *NIGHT, "--metric", "dot", *client, code=USAGE)
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("queries_are", ["changed", "deleted"])
+def test_such_an_id_is_refused_for_other_inputs(nearjoin, start_cluster, tmp_path, name, queries_are):
+    queries, base, out = tmp_path / "queries.parquet", tmp_path / "base.parquet", tmp_path / name
+    for table in queries, base:
+        pq.write_table(make_table(np.eye(50, dtype="float32")), table)
+    night = ["join", "--queries", queries, "--base", base, "--out", out, *NIGHT]
+    nearjoin.run(*night)
+    queries.unlink()
+    if queries_are == "changed":
+        pq.write_table(make_table(-np.eye(50, dtype="float32")), queries)
+
+    code = USAGE if queries_are == "changed" else 0
+    told = nearjoin.run(*night, "--cluster", start_cluster(1, *SMALL).file, code=code).stderr
+    assert (f"{queries} has changed" in told) == (queries_are == "changed")
+
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can be another user")
+
+
+@needs_root
+def test_a_clean_by_root_leaves_a_linked_file_to_its_owner(nearjoin, join, linked, tmp_path):
+    file, link = linked
+    killed_at(nearjoin, A_PART, *join, file, *NIGHT)
+    put_records_beside(link, file)
+    subprocess.run(["chown", "-hR", "65534:65534", tmp_path / "all"], check=True)
+    nearjoin.run("clean", "--out", link, "--delete", umask=0o022)
+
+    nearjoin.run(*join, link, "-k", 2, "--scratch-size", 0, launcher=AS_NOBODY)
+    nearjoin.run(*join, link, *NIGHT, "--scratch-size", 0, launcher=AS_NOBODY, code=SUPERSEDED)
+    assert k_of(file) == 2
+
+
+@needs_root
+def test_the_records_of_a_file_shut_out_no_user_who_may_replace_it(nearjoin, join, linked):
+    file, link = linked
+    file.parent.chmod(0o777)
+    killed_at(nearjoin, A_PART, *join, link, *NIGHT)
+    nearjoin.run(*join, file, "-k", 2, "--scratch-size", 0, launcher=AS_NOBODY)
+    assert k_of(file) == 2

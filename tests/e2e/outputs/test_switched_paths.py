@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from defects import A_LOG_ENTRY, THE_OUTCOME, THE_VERDICT, Before, paused_after
 from deltalake import DeltaTable
-from harness import TIMEOUT_SECONDS, UNAVAILABLE
+from harness import TIMEOUT_SECONDS
 
 
 @pytest.mark.parametrize("moment", ["outcome", "verdict", "last call"])
@@ -26,16 +26,12 @@ def test_readers_see_the_commit_that_is_reported(nearjoin, small_tables, tmp_pat
     link.symlink_to(tmp_path / "old" / target)
     last_call = Before("*/out.parquet" if is_file else A_LOG_ENTRY)
     pattern = {"outcome": THE_OUTCOME, "verdict": THE_VERDICT, "last call": last_call}[moment]
-    join = ["join", *small_tables, "--out", out, "-k", 2, "--job-id", "night"]
-    job = paused_after(nearjoin, pattern, *join)
+    job = paused_after(nearjoin, pattern, "join", *small_tables, "--out", out, "-k", 2, "--job-id", "night")
 
     shutil.copytree(tmp_path / "old", tmp_path / "new")
     link.unlink()
     link.symlink_to(tmp_path / "new" / target)
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
-    # A job writes the file to which its link led at first, so it tells no commit, and its retry does.
-    assert job.returncode == (UNAVAILABLE if out == link else 0), errors
-    if out == link:
-        nearjoin.run(*join)
+    assert job.returncode == 0, errors
     assert (pq.read_table(out) if is_file else DeltaTable(out).to_pyarrow_table()).num_rows == 100
