@@ -15,7 +15,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 | [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 17 |
 | [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 10 |
 | [A shortcut or a sample misled the search](#a-shortcut-or-a-sample-misled-the-search) | 18 |
-| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 22 |
+| [A path meant other files than the user did](#a-path-meant-other-files-than-the-user-did) | 23 |
 | [A value changed on its way between types](#a-value-changed-on-its-way-between-types) | 40 |
 | [A table's partitions had different types](#a-tables-partitions-had-different-types) | 12 |
 | [Another library was trusted](#another-library-was-trusted) | 32 |
@@ -319,6 +319,7 @@ Links, globs and other tools' folders hide what belongs to a table. See [the tab
 - [A glob of Delta partitions joined deleted rows under limited keys](a-glob-of-partitions-under-limited-keys.md)
 - [A glob took other files than a shell would](globs-took-other-files.md)
 - [A join beside a running Spark stream read a part of a committed batch](half-a-batch-of-a-running-stream.md)
+- [A link from above a log led to a replaced file](a-link-from-above-a-log.md)
 - [A partition `_day=2` was left out if it was a link to nothing](partition-with-an-underscore.md)
 - [A partition whose value ends in `.crc` was left out](partition-named-like-a-checksum.md)
 - [A self-join read two versions of its one table](a-self-join-of-two-versions.md)
