@@ -10,14 +10,10 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
 - A job whose files workers opened cannot commit if `--state` is restored to before its real plan, between its verdict and its commit. For a table it fails with "finds no plan". For a `.parquet` file it stays unknown. Running its opening again would mend both.
-- If an output is moved or deleted under two live commands with one `--job-id`, they can hear different endings: 3 of 3,000 simulated seeds. None committed twice. The simulator does not draw that mix.
-- By reading, `clean --retention 0s` can take a live draft's marker just as its plan is stored. The command then ends as unknown, and its retry is a new job.
 - With `clean --retention 0s`, a job without a cluster that is just being accepted may fail for its marker, where a later one is cancelled.
 
 **Checks**
 
-- Seed 117294 fails at `ba9df814`: a worker whose allocations fail now and then sits out only as the job ends, and the report does not name it.
-- Seed 6378 fails at `dcf2c93d`. Three joins with forced passes and tiles of about a second go on steadily, but the third is at 55% after 300 s. They had kept six uneven workers busy for 800 s in all.
   The seed forces one copy, so each pass waits for one worker, whose computations take 7 to 15 s where a fast one's take 1 s. That fits the simulator's cap of eight times a worker's mean, which `KeepTilesFeasible` does not count. Nor does it count the loads.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
 
