@@ -23,6 +23,9 @@ inline constexpr const char* kVerdictFolder = "_data/.verdicts";
 inline constexpr const char* kReadingNoteStem = "_data/.version-";
 // Makes plain Parquet readers fail on the folder, where they would silently mix its versions.
 inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
+// An operator puts it there for the time of a restore. Nothing else tells the start of a log from a whole
+// one.
+inline constexpr const char* kRestoreMark = "_RESTORING";
 
 // Among a job's companions: it wrote parts while its marker was gone, and perhaps its records too.
 inline constexpr const char* kOrphanMarker = "_lost_its_marker";

@@ -35,7 +35,7 @@ struct PinnedOutput {
 };
 
 // Writes nothing. Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished
-// job's files. A pool, here and below, lets it read several log entries at once.
+// job's files, or is being restored. A pool, here and below, lets it read several log entries at once.
 PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool = nullptr);
 
 struct NewFile {

@@ -8,6 +8,7 @@ from harness import REPOSITORY
 
 MANUAL = (REPOSITORY / "docs/operations.md").read_text().partition("## Backup")[2]
 BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(r"```sh no-run\n(.*?)```", MANUAL, re.DOTALL)
+(RESTORE_MARK,) = re.findall(r"creating the empty object `(.+?)`", MANUAL)
 
 
 def shell(commands, table="nights", **variables):
