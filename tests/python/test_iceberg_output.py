@@ -649,6 +649,26 @@ def test_a_job_id_commits_once_whatever_the_data_path_becomes():
     assert history(table) == [1, 2, 3, 4]
 
 
+RENAMED = pytest.mark.xfail(
+    strict=True, raises=nearjoin.CancelledError, reason="a new name passes for another registration"
+)
+
+
+@pytest.mark.parametrize("change", ["data path", pytest.param("name", marks=RENAMED)])
+def test_a_job_whose_snapshot_has_expired_stays_committed_after_a_change(change):
+    expired = join(table := new_table(), 1, job_id="night").version
+    if change == "data path":
+        move_data_path(table, "second")
+    join(table, 2)
+    table.maintenance.expire_snapshots().by_id(expired).commit()
+    if change == "data path":
+        move_data_path(table, "third")
+    else:
+        table = table.catalog.rename_table(table.name(), "db.renamed")
+    assert join(table, 1, job_id="night").report["state"] == "committed"
+    assert history(table) == [2]
+
+
 def test_a_job_is_committed_after_the_data_path_has_changed(cluster):
     job_id = offer(table := new_table(), cluster)
     move_data_path(table, "elsewhere")

@@ -192,6 +192,19 @@ def test_no_node_writes_without_the_encryption_of_the_catalog(
     assert bool(rows) == (leader == KMS and KMS in workers)
 
 
+def test_a_cluster_writes_for_a_catalog_that_asks_for_aes256_only_with_it(lake, monkeypatch):
+    items = lake.table("items", lake.front)
+    out = lake.table("out", lake.front | {"s3.server-side-encryption": "AES256"})
+    with (
+        nearjoin.local_cluster(1, threads=1) as cluster,
+        pytest.raises(nearjoin.UsageError, match="NEARJOIN_S3_ENCRYPTION=AES256 on every node"),
+    ):
+        nearjoin.join(items, items, out=out, cluster=cluster)
+    monkeypatch.setenv("NEARJOIN_S3_ENCRYPTION", "AES256")
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        assert_nearest(nearjoin.join(QUERIES, items, out=out, cluster=cluster))
+
+
 def test_a_commit_outlasts_an_expired_token(lake):
     out, lake.expired = lake.table("out", lake.front), 3
     nearjoin.join(QUERIES, BASE, out=out)

@@ -118,7 +118,7 @@ class IcebergOutput:
             report = report | {"state": "committed", "version": snapshot.snapshot_id}
             return report, _parts_of(table, snapshot, offers, report)
         turn, last = Turn(report["submitted_us"], report["run_id"]), last_turn(table, label)
-        if last and (last.run == turn.run or (turn < last and offers.remembers(turn.run))):
+        if last and (last.run == turn.run or (turn < last and _remembers(table, offers, turn.run))):
             report = report | {"state": "committed", "version": None}
             return report, Expired(report)
         if last and turn < last:
@@ -146,12 +146,9 @@ class IcebergOutput:
         """A job without a cluster stays in the folder in which it began."""
         job_id = self._options.get("job_id")
         for folder in earlier_folders(table) if job_id else ():
-            try:
+            with _unless_given_up():
                 if Offers(table, folder, "").has_records_of(str(job_id)):
                     return folder
-            except OSError as error:
-                if not _is_lasting(error):  # A place that has been given up must not stop new jobs.
-                    raise
         return None
 
     def _load(self) -> Table:
@@ -182,6 +179,25 @@ class IcebergOutput:
 def _is_lasting(error: Exception) -> bool:
     passes = is_passing(error)
     return isinstance(error, LASTING_FAULTS) if passes is None else not passes
+
+
+def _remembers(table: Table, own: Offers, run: str) -> bool:
+    """The job that replaced it may have had another folder."""
+    for folder in {current_folder(table), *earlier_folders(table)} - {own.folder}:
+        with _unless_given_up():
+            if Offers(table, folder, own.label).remembers(run):
+                return True
+    return own.remembers(run)
+
+
+@contextmanager
+def _unless_given_up() -> Iterator[None]:
+    """A place that has been given up must not stop jobs."""
+    try:
+        yield
+    except OSError as error:
+        if not _is_lasting(error):
+            raise
 
 
 def _tidy(offers: Offers) -> None:
