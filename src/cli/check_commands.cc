@@ -1,5 +1,6 @@
 // The commands that check a result. Each can run in parts, whose outputs `combine` puts together.
 #include <google/protobuf/util/json_util.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 #include <set>
@@ -56,6 +57,11 @@ void SayRanksAreFull(uint64_t queries, Console& console) {
   console.Say("Each of the {} queries has each rank from 1 to k once.", FormatCount(queries));
 }
 
+bool HasWrongRanks(const Sums& sums) {
+  return sums.contains("queries") &&
+         (sums.at("full_rows") != sums.at("rows") || sums.at("full_ranks") != sums.at("ranks"));
+}
+
 void ReportDigest(const Sums& sums, Console& console) {
   const uint64_t rows = sums.at("rows");
   const std::string whole = std::format("{:016x}", sums.at("with_scores"));
@@ -64,7 +70,7 @@ void ReportDigest(const Sums& sums, Console& console) {
   console.Say("The {} rows have the digest {}, or {} without their scores.", FormatCount(rows), whole,
               without_scores);
   if (!sums.contains("queries")) return;
-  const bool ok = sums.at("full_rows") == rows && sums.at("full_ranks") == sums.at("ranks");
+  const bool ok = !HasWrongRanks(sums);
   console.Record({{"ok", ok}, {"queries", sums.at("queries")}});
   if (ok) return SayRanksAreFull(sums.at("queries"), console);
   console.Fail(ExitCode::kWrongResult, tools::DescribeWrongRanks(rows, sums.at("full_rows")),
@@ -106,6 +112,10 @@ void ReportVerdict(const tools::Verdict& verdict, bool is_whole, Console& consol
     if (verdict.queries) SayRanksAreFull(*verdict.queries, console);
   }
   if (verdict.recall) console.Say("Their recall is {:.3f}.", *verdict.recall);
+  if (verdict.too_few_with_neighbours && verdict.sampled_queries != verdict.queries) {
+    spdlog::warn("{} sampled queries have a neighbour, too few to judge the recall; give a larger --sample",
+                 *verdict.too_few_with_neighbours);
+  }
 }
 
 bool WantsPart(const Share& share) { return share.is_named || !share.is_whole(); }
@@ -188,8 +198,10 @@ void RunDigest(ResultSettings& settings, Console& console) {
     const tools::Digest full = tools::DigestOfFullResult(*store, spec, settings.share, pool);
     sums.insert({{"queries", full.rows / spec.k()}, {"full_rows", full.rows}, {"full_ranks", full.of_ranks}});
   }
-  if (!WantsPart(settings.share)) return ReportDigest(sums, console);
-  PrintPart("digest", spec, result.identity(), settings.share, sums, console);
+  if (WantsPart(settings.share))
+    return PrintPart("digest", spec, result.identity(), settings.share, sums, console);
+  if (HasWrongRanks(sums)) tools::RecordedInputs(*store, spec).RequireUnchangedQueries(pool);
+  ReportDigest(sums, console);
 }
 
 // Pairs of several partitions would stand in for each other.
@@ -257,6 +269,10 @@ class Combiner {
         tools::RecordedInputs(store, spec_).RequireUnchanged(pool);
       }
       return ReportVerdict(verdict, /*is_whole=*/false, console);
+    }
+    if (HasWrongRanks(sums_)) {
+      Pool pool(ClaimMachine({}).threads);
+      tools::RecordedInputs(store, spec_).RequireUnchangedQueries(pool);
     }
     check_.at("command") == "digest" ? ReportDigest(sums_, console) : ReportRecall(sums_, console);
   }

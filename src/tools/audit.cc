@@ -1,5 +1,7 @@
 #include "tools/audit.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <format>
@@ -14,8 +16,12 @@ namespace {
 
 constexpr uint64_t kQueryBytes = 64 * kMiB;
 constexpr uint64_t kPairs = 2 << 20;  // That the chosen queries should have. Twice as many are kept.
-// Of rows with one id or one vector, only so many are tried, so that no cost grows with their square.
+// No cost may grow with the square of the rows that have one vector or one id. So many are always tried.
 constexpr uint32_t kRepeats = 16;
+// Further rows of all ids share this much work, counted in the dims of a score: a few core-seconds.
+constexpr uint64_t kWorkOnRepeats = uint64_t{1} << 32;
+constexpr uint64_t kWorkOfRow = 256;
+constexpr uint64_t kWorkOfPair = 32;
 
 uint64_t HashOf(std::vector<double> vector, uint64_t key) {
   for (double& value : vector) value += 0.0;  // Both zeros are one value.
@@ -116,15 +122,31 @@ void Audit::ConfirmPairs(const BaseRows& base, size_t row) {
   const std::lock_guard lock(shard.mutex);
   Named& named = found->second;
   named.base_rows = std::min(named.base_rows, kRepeats) + 1;
-  if (named.base_rows > kRepeats || named.first_pair == kNone) return;
+  if (named.first_pair == kNone) return;
+  const bool is_repeat = named.base_rows > kRepeats;
+  if (is_repeat && work_on_repeats_ > kWorkOnRepeats) {
+    named.first_pair = kNone;
+    ++unchecked_ids_;
+    return;
+  }
   const std::vector<double> vector = Widened(base.rows.vectors().Slice(row, 1));
   const uint64_t carried = Hash(ValuesAt(base.carried, row));
-  for (uint32_t next = named.first_pair; next != kNone; next = shard.pairs[next].next) {
-    Pair& pair = shard.pairs[next];
-    if (pair.is_confirmed || pair.carried != carried) continue;
+  uint64_t work = kWorkOfRow + vector.size();
+  const auto confirms = [&](const Pair& pair) {
+    if (pair.carried != carried) return false;
+    work += vector.size();
     const double score = PlainScore(job_.metric(), queries_[pair.query].vector, vector);
-    pair.is_confirmed = std::bit_cast<uint64_t>(score) == std::bit_cast<uint64_t>(pair.score);
+    return std::bit_cast<uint64_t>(score) == std::bit_cast<uint64_t>(pair.score);
+  };
+  for (uint32_t* link = &named.first_pair; *link != kNone; work += kWorkOfPair) {
+    Pair& pair = shard.pairs[*link];
+    if (confirms(pair)) {
+      *link = pair.next;
+    } else {
+      link = &pair.next;
+    }
   }
+  if (is_repeat) work_on_repeats_ += work;
 }
 
 void Audit::FindLostCopies(const BaseRows& base) {
@@ -170,6 +192,11 @@ bool Audit::IsUnknown(uint64_t base_tag) const {
 }
 
 void Audit::Report(Verdict& verdict) const {
+  if (unchecked_ids_ > 0) {
+    spdlog::warn(
+        "so many base rows share their ids that the matches of {} ids were checked only in the sample",
+        unchecked_ids_.load());
+  }
   for (const auto& [query, what] : faults_) verdict.AddFault(queries_[query].id, what);
   for (const auto& [query, ids] : lost_copies_) {
     if (!ids.empty())
@@ -178,10 +205,8 @@ void Audit::Report(Verdict& verdict) const {
   }
   for (const Shard& shard : shards_) {
     for (const auto& [tag, named] : shard.named) {
-      if (named.base_rows > kRepeats) continue;
       for (uint32_t next = named.first_pair; next != kNone; next = shard.pairs[next].next) {
         const Pair& pair = shard.pairs[next];
-        if (pair.is_confirmed) continue;
         verdict.AddFault(
             queries_[pair.query].id,
             std::format("has at rank {} a score or values that are not its base row's", pair.rank));

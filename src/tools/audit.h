@@ -50,10 +50,9 @@ class Audit {
     uint32_t query;
     int32_t rank;
     uint32_t next;  // Of the same base id.
-    bool is_confirmed = false;
   };
   struct Named {
-    uint32_t first_pair = kNone;
+    uint32_t first_pair = kNone;  // Of those that no base row has confirmed yet.
     uint32_t base_rows = 0;
   };
   struct Shard {
@@ -73,6 +72,8 @@ class Audit {
   uint64_t stride_;
   std::array<Shard, kShards> shards_;
   std::atomic<uint64_t> pairs_ = 0;
+  std::atomic<uint64_t> work_on_repeats_ = 0;
+  std::atomic<uint64_t> unchecked_ids_ = 0;
 
   std::mutex mutex_;  // Guards the growth of what follows.
   std::vector<Query> queries_;

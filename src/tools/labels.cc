@@ -6,6 +6,12 @@
 #include <arrow/util/string.h>
 #include <arrow/util/utf8.h>
 
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <format>
+#include <span>
+
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
@@ -14,9 +20,27 @@
 namespace nearjoin::tools {
 namespace {
 
+constexpr int64_t kNumbersSpelled = 4;  // A longer list of them is hashed, which is far quicker.
+
 std::optional<std::string_view> TextAt(const arrow::Array& ids, int64_t row) {
   if (!arrow::is_large_binary_like(ids.type_id())) return std::nullopt;
   return static_cast<const arrow::LargeBinaryArray&>(ids).GetView(row);
+}
+
+// The bytes of numbers, if equal ones have equal bytes, which nulls and NaNs need not.
+std::optional<std::string_view> PlainBytes(const arrow::Array& values) {
+  if (!arrow::is_numeric(values.type_id()) || values.null_count() > 0) return std::nullopt;
+  const auto has_nan = [&]<typename Bits>(Bits infinity) {
+    return std::ranges::any_of(std::span(values.data()->GetValues<Bits>(1), values.length()),
+                               [&](Bits bits) { return static_cast<Bits>(bits << 1) >> 1 > infinity; });
+  };
+  if ((values.type_id() == arrow::Type::HALF_FLOAT && has_nan(uint16_t{0x7c00})) ||
+      (values.type_id() == arrow::Type::FLOAT && has_nan(std::bit_cast<uint32_t>(HUGE_VALF))) ||
+      (values.type_id() == arrow::Type::DOUBLE && has_nan(std::bit_cast<uint64_t>(HUGE_VAL))))
+    return std::nullopt;
+  const int width = values.type()->byte_width();
+  return std::string_view(values.data()->GetValues<char>(1, values.offset() * width),
+                          values.length() * width);
 }
 
 // Unequal values have unequal texts, which Arrow's own text of a list, or of bytes, does not promise.
@@ -24,6 +48,9 @@ std::string Spelled(const arrow::Scalar& value) {
   if (!value.is_valid) return "null";
   std::vector<std::string> items;
   if (const auto* list = dynamic_cast<const arrow::BaseListScalar*>(&value)) {
+    const arrow::Array& all = *list->value;
+    if (const auto bytes = all.length() > kNumbersSpelled ? PlainBytes(all) : std::nullopt)
+      return std::format("[{} numbers with the hash {:016x}]", all.length(), Hash(*bytes, all.type_id()));
     for (int64_t item = 0; item < list->value->length(); ++item)
       items.push_back(Spelled(*Unwrap(list->value->GetScalar(item))));
   } else if (const auto* fields = dynamic_cast<const arrow::StructScalar*>(&value)) {

@@ -75,6 +75,13 @@ void RecordedInputs::RequireUnchanged(Pool& pool) const {
                    OpenSnapshotWithoutVectors(store_, AsJoined("exclude", ExclusionsSpec(job_)), pool), pool);
 }
 
+void RecordedInputs::RequireUnchangedQueries(Pool& pool) const {
+  TableSpec queries = AsJoined("queries", job_.queries());
+  if (!inputs_.contains("queries") || inputs_["queries"].value("url", "") != queries.url()) return;
+  if (queries.id_column().empty()) queries.set_id_column("id");
+  RequireUnchanged("queries", OpenSnapshotWithoutVectors(store_, queries, pool), pool);
+}
+
 void RecordedInputs::RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const {
   // A filter drops files, so under another one the fingerprints differ anyway.
   const bool has_changed =

@@ -22,6 +22,8 @@ class RecordedInputs {
   TableSpec AsJoined(const std::string& name, TableSpec input) const;
   // Opens the inputs, and throws kInput if one is known to have changed since the join.
   void RequireUnchanged(Pool& pool) const;
+  // Likewise for the ids of the queries alone, if they have the join's path.
+  void RequireUnchangedQueries(Pool& pool) const;
 
  private:
   void RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const;

@@ -17,6 +17,7 @@ namespace {
 using nlohmann::json;
 
 constexpr uint64_t kMatchesThatCount = 1000;  // For the recall of one query.
+constexpr uint64_t kTellingQueries = 200;     // A sample of so many with a neighbour is large enough.
 
 std::string Describe(const Match& match) {
   return std::format("base id {} with score {}{}{}", match.id.ToString(), match.score,
@@ -147,7 +148,10 @@ void Judge(const JobSpec& job, std::span<const Answer> answers, Verdict& verdict
   }
   if (job.approx()) verdict.recall = wanted == 0 ? 1 : static_cast<double>(found) / wanted;
   const double mean = counted == 0 ? 1 : recalls / static_cast<double>(counted);
-  if (job.nprobe() == 0 && IsFarBelow(mean, job.recall(), counted)) {
+  if (!job.approx() || job.nprobe() > 0) return;
+  verdict.doubts_recall = IsFarBelow(mean, job.recall(), kTellingQueries);
+  if (!IsFarBelow(0, job.recall(), counted)) verdict.too_few_with_neighbours = counted;
+  if (IsFarBelow(mean, job.recall(), counted)) {
     verdict.AddFault(
         std::format("the recall of {} sampled queries is {:.3f}, far below {}", counted, mean, job.recall()));
   }

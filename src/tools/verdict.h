@@ -15,7 +15,7 @@
 namespace nearjoin::tools {
 
 // Of all that the parts and steps of a check hand on. It must rise with any change in a digest's value too.
-inline constexpr uint32_t kFindingsVersion = 2;
+inline constexpr uint32_t kFindingsVersion = 3;
 
 struct Verdict {
   static constexpr size_t kFaultsShown = 10;
@@ -25,6 +25,9 @@ struct Verdict {
   uint64_t result_rows = 0;
   uint64_t sampled_queries = 0;
   std::optional<double> recall;  // Of the sample, for an approximate join.
+  // Set if the sample has so few queries with a neighbour that no recall would be a fault.
+  std::optional<uint64_t> too_few_with_neighbours;
+  bool doubts_recall = false;  // It would be a fault if more queries showed it.
 
   uint64_t fault_count = 0;
   std::vector<std::string> faults;  // The first few, each a sentence.

@@ -462,10 +462,20 @@ class Verifier {
 }  // namespace tools
 
 tools::Verdict Verify(Store& store, const JobSpec& job, uint64_t sample_size, Pool& pool) {
-  const tools::Pinned pinned = tools::Pin(store, job, sample_size, 1, pool);
-  tools::Verdict verdict =
-      tools::Verifier(store, job, pinned, OpenTables(store, job, pinned, {}, pool), std::nullopt, pool)
-          .CheckWhole();
+  const auto check = [&] {
+    const tools::Pinned pinned = tools::Pin(store, job, sample_size, 1, pool);
+    return tools::Verifier(store, job, pinned, OpenTables(store, job, pinned, {}, pool), std::nullopt, pool)
+        .CheckWhole();
+  };
+  tools::Verdict verdict = check();
+  // Under a threshold few queries may have a neighbour. Only a result that looks wrong pays for more.
+  constexpr int kLargerSamples = 2;
+  constexpr uint64_t kGrowth = 8;
+  for (int drawn = 0; drawn < kLargerSamples; ++drawn) {
+    if (!verdict.ok() || !verdict.doubts_recall || sample_size >= verdict.queries) break;
+    sample_size *= kGrowth;
+    verdict = check();
+  }
   if (!verdict.ok()) tools::RecordedInputs(store, job).RequireUnchanged(pool);
   return verdict;
 }

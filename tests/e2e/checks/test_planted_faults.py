@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import WRONG_RESULT
+from harness import INPUT, WRONG_RESULT
 from oracle import make_table
 
 ROWS, QUERY, FAR = 240, 130, 7
@@ -214,6 +214,64 @@ def test_a_base_id_that_does_not_exist_is_found_among_more_queries_than_are_audi
     assert len(faults(nearjoin, rows, right.schema, options, 0)) == 10
 
 
+@pytest.mark.parametrize("chunks", [2, 40, 400])
+def test_a_row_that_is_ruled_out_is_found_among_many_with_its_id(nearjoin, chunks):
+    vectors = np.random.default_rng(4).normal(size=(400, 8))
+    base = make_table(vectors, public=np.arange(400) % 2 == 0)
+    pq.write_table(base.set_column(0, "id", pa.array(np.arange(400) // chunks)), "base.parquet")
+    join = ["--queries", "rows.parquet", "--base", "base.parquet", "-k", 1]
+    (private,) = result_of(nearjoin, "join", [*join, "--base-where", "NOT public"])[:1].to_pylist()
+    options = [*join, "--base-where", "public"]
+    right = result_of(nearjoin, "join", options)
+    assert_each_is_refused(
+        nearjoin, right, options, lambda row: row["query_id"] == private["query_id"], {"private": [private]}
+    )
+
+
+def test_a_dedup_that_misses_rare_near_copies_is_refused_or_called_unjudged(nearjoin):
+    random = np.random.default_rng(1)
+    vectors = random.normal(size=(10_000, 32))
+    vectors[-200:] = vectors[:200] + random.normal(size=(200, 32)) / 100
+    pq.write_table(make_table(vectors), "rows.parquet")
+    table, approx = ["--table", "rows.parquet"], ["--min-score", 0.99, "--approx"]
+    right = result_of(nearjoin, "dedup", [*table, *approx])
+    assert faults(nearjoin, right.to_pylist(), right.schema, [*table, *approx], 200) == []
+    none = result_of(nearjoin, "dedup", [*table, "--min-score", 1])
+    assert "far below" in faults(nearjoin, none.to_pylist(), none.schema, [*table, *approx], 200)[0]
+    blind = nearjoin.run("verify", *table, *approx, "--out", "checked.parquet", "--sample", 2)
+    assert "too few to judge the recall" in blind.stderr
+
+
+@pytest.mark.parametrize("kind", ["float16", "float32", "float64"])
+def test_the_bits_of_a_carried_nan_do_not_count(nearjoin, kind):
+    values = np.array([[np.nan] * 8] * 2, kind)
+    pq.write_table(make_table(VECTORS[:2], name=pa.array(list(values))), "rows.parquet")
+    right = result_of(nearjoin, "join", [*JOIN, "-k", 1])
+    negated = right.set_column(5, "base_name", pa.array(list(-values)))
+    pq.write_table(negated, "checked.parquet")
+    nearjoin.run("verify", *JOIN, "-k", 1, "--out", "checked.parquet")
+
+
+@pytest.mark.parametrize("in_parts", [False, True])
+def test_digest_tells_changed_queries_from_wrong_ranks(nearjoin, in_parts):
+    Path("queries").mkdir()
+    pq.write_table(TABLE[:100], "queries/0.parquet")
+    nearjoin.run("join", "--queries", "queries", "--base", "rows.parquet", "-k", 2, "--out", "table")
+
+    def digest(k, code):
+        command = ["digest", "table", "--queries", "queries", "-k", k]
+        if in_parts:
+            for part in range(2):
+                Path(f"{part}.json").write_text(nearjoin.run(*command, "--part", f"{part}/2").stdout)
+            command = ["combine", "0.json", "1.json"]
+        nearjoin.run(*command, code=code)
+
+    digest(2, 0)
+    digest(3, WRONG_RESULT)
+    pq.write_table(TABLE[100:], "queries/1.parquet")
+    digest(2, INPUT)
+
+
 def decimals(kind):
     return pa.array([Decimal(text) for text in ("-9.99", "-1.25", "1.25", "2.56", "9.99")], kind(7, 2))
 
@@ -280,6 +338,9 @@ NEARLY_EQUAL = {
     "null and its name": [None, "null"],
     "null and its name in a list": [[None], ["null"]],
     "a comma in a list": [["a, b"], ["a", "b"]],
+    "the last bit in a long list": [[0.5] * 50 + [last] for last in (0.1, np.nextafter(0.1, 1))],
+    "beside a NaN in a long list": [[np.nan] * 50 + [last] for last in (1, 2)],
+    "null and zero in a long list": [[1] * 50 + [last] for last in (None, 0)],
 }
 
 
