@@ -16,3 +16,17 @@ everything that has no later step.
 job between any two steps, and in the middle of the last in both orders, on a disk and on MinIO.
 
 **Cost.** Users must update their copies of the script.
+
+**A second test** submitted a job in the middle of the restore on S3. After the notice alone, or with the first entries of
+the log, the job committed. The restore then overwrote its entry, and its retry exited with 0.
+
+The start of a log cannot be told from a whole one, so a restore now begins with the object `_RESTORING`, and ends by
+deleting it. `PinOutput` refuses the table meanwhile, at the cost of one more request.
+
+| Option | Why not |
+|---|---|
+| Copy the log newest first, and refuse a gap | Copying tools keep no order, and entries without a first one pass for late writes to a dropped table |
+| Refuse a table with parts that its log does not name | Late parts of failed jobs look the same, and every job would list `data/` |
+
+`test_no_job_comes_between_any_two_files_of_a_restore` tries a job, a cluster's job and `clean` after each file, on a disk
+and on MinIO. The restore by renaming needs no mark, since `mv -T` fails if a job has made the table anew.

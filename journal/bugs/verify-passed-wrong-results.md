@@ -34,3 +34,22 @@ full one, and tries `--prefer` on every type that has an order.
 
 About 2 core-seconds of that are fixed. The rest is one lookup for each row of the result, and 16 to 40 bytes for each base
 id that it names.
+
+**A second test** found two more wrong results that passed, and a slow check.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A `dedup --approx` that dropped nothing passed if 2% of the rows were near copies | Only four sampled queries had a neighbour, and the bound needs six | If their recall would be a fault for 200, the sample grows eightfold, at most twice. With under six, `verify` warns |
+| A row that `--base-where` rules out passed if over 16 rows had its id | Such ids were skipped, to bound the cost | A confirmed pair leaves its id's list, and rows beyond 16 share one budget. `verify` warns if that runs out |
+| With a carried list of 64 numbers, it took 12 times as long as 0.4.0 | Each number became a scalar, and then a text | Lists of over four numbers are hashed. That raised the format of findings to 3 |
+
+A sample that has no neighbour at all does not grow, or every table without duplicates would pay for it. Nor does that of a
+check in parts. `--nprobe` promises no recall, so none is a fault. The tests are in the same file.
+
+Seconds for 20,000 queries of 64 dims at k = 10, alternately on two threads of a busy machine:
+
+| Base | 0.4.0 | Before | After |
+|---|---|---|---|
+| 1,600 rows, 16 to an id, with that list | 0.82, 0.81, 0.86 | 10.38, 9.47, 10.26 | 0.53, 0.56, 0.44 |
+| The same without it | 0.10, 0.09, 0.09 | 0.47, 0.34, 0.40 | 0.40, 0.36, 0.49 |
+| 20,000 rows with two ids, which use up the budget | 0.12, 0.14, 0.14 | 0.41, 0.42, 0.40 | 3.28, 3.25, 3.62 |

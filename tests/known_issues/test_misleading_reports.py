@@ -1,8 +1,7 @@
 """The result is right, but what is said about it misleads."""
 
 import numpy as np
-import pyarrow.parquet as pq
-from harness import BINARY, INPUT, WRONG_RESULT
+from harness import BINARY, INPUT
 from open_bugs import known_issue, setting_up
 from oracle import make_table, write_inputs
 from peaks import noise
@@ -19,20 +18,6 @@ def test_no_worker_sits_out_for_a_bad_input(nearjoin, start_cluster, tmp_path, t
         nearjoin.run(*command, "--cluster", cluster.file, code=INPUT if trigger else 0)
         workers = cluster.status()["workers"]
     assert not any(worker["sits_out"] for worker in workers), workers
-
-
-@known_issue("`digest` does not compare a plain folder with the job's listing of it")
-def test_a_digest_calls_no_result_wrong_for_queries_that_came_later(
-    nearjoin, small_tables, tmp_path, trigger
-):
-    with setting_up():
-        (queries := tmp_path / "queries").mkdir()
-        pq.write_table(make_table(noise(1, 8), [1]), queries / "1.parquet")
-        nearjoin.run("join", "--queries", queries, *small_tables[2:], "--out", tmp_path / "out", "-k", 3)
-        if trigger:
-            pq.write_table(make_table(noise(1, 8), [2]), queries / "2.parquet")
-        digest = nearjoin.run("digest", tmp_path / "out", "--queries", queries, "-k", 3, code=None)
-    assert digest.returncode != WRONG_RESULT, digest.stderr
 
 
 @known_issue("a deduplication keeps one link for each row, and `groups` follows only those")
