@@ -14,6 +14,7 @@ could not decide this, since users delete outputs.
 At first any name in that folder passed, and another tester showed that the workers of a running job fill the bare
 mount point. So if the client sees files that no worker leaves, the leader must see some too. To demand the same names
 would refuse a client whose `/tmp` or `/home` is merely another than the nodes', so a placeholder file still passes.
+So does an empty folder, which may be the mount point of another share that has all of the client's files.
 
 **Test.** `test_nodes_that_have_all_lost_the_share_accept_no_job`.
 

@@ -36,7 +36,14 @@ bool SeesFolder(Store& store, const std::string& folder, const std::string& out,
   const size_t next = folder.size() + 1;
   if (std::ranges::count(names, out.substr(next, out.find('/', next) - next)) > 0) return true;
   bool has_them = true;
-  FaultOf([&] { has_them = HasLastingFiles(store, folder, /*if_unread=*/true); }, /*gives_up=*/true);
+  // The client's files may all be on another share, of which this node has only the mount point.
+  const auto is_bare = [&](const std::string& name) {
+    return !name.starts_with('.') && store.ListNamesAnywhere(folder + "/" + name).empty();
+  };
+  const auto look = [&] {
+    has_them = HasLastingFiles(store, folder, /*if_unread=*/true) || std::ranges::any_of(names, is_bare);
+  };
+  FaultOf(look, /*gives_up=*/true);
   return has_them;
 }
 
