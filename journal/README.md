@@ -185,6 +185,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 ## Checking the promises
 
 - [The simulator, and what it found](simulator.md)
+- [A judge of commands](a-judge-of-commands.md)
 - [The text job in the simulator, and what a job's effort is](simulated-text-job.md)
 - [Checking the promises on real processes](promise-check.md)
 - [Searching for wrong answers](searching-for-wrong-answers.md) (each shortcut with each option)

@@ -5,12 +5,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One with
 
 | Cause | Entries |
 |---|---|
-| [An ending was guessed](#an-ending-was-guessed) | 24 |
+| [An ending was guessed](#an-ending-was-guessed) | 25 |
 | [Files were deleted without proof, or never](#files-were-deleted-without-proof-or-never) | 30 |
 | [A call landed late](#a-call-landed-late) | 15 |
 | [A job's place or id was known only to one process](#a-jobs-place-or-id-was-known-only-to-one-process) | 36 |
 | [One node's view passed for the truth](#one-nodes-view-passed-for-the-truth) | 19 |
-| [A wait had no end, or held up others](#a-wait-had-no-end-or-held-up-others) | 31 |
+| [A wait had no end, or held up others](#a-wait-had-no-end-or-held-up-others) | 32 |
 | [The wrong worker was blamed, or given the work](#the-wrong-worker-was-blamed-or-given-the-work) | 32 |
 | [Saved work was trusted by its name](#saved-work-was-trusted-by-its-name) | 17 |
 | [A write was not synced or read back](#a-write-was-not-synced-or-read-back) | 10 |
@@ -51,6 +51,7 @@ The records and the output could disagree, and absence counted as proof. [One ve
 - [Parts that followed a table's deletion kept other jobs from its folder](parts-after-a-deletion-blocked-a-table.md)
 - [Some jobs stayed unknown for good](jobs-that-could-not-end.md)
 - [Two commands with one id heard different endings](twins-heard-two-endings.md)
+- [Two false endings after an output was deleted](endings-in-a-successor.md)
 - [`cancel` could not tell a restore from a restart, or a deletion from an absent share](restore-or-restart.md) (overruled)
 - [`cancel` waited for a silent output after a takeover, or just before the commit](cancel-waited-for-the-output.md) (overruled)
 
@@ -189,6 +190,7 @@ A missing mount looks like an empty folder. [Other nodes are now asked](../coord
 - [A job waited for ever to replace what no file can replace](file-that-could-never-be-placed.md)
 - [A job whose base was silent held up the queue](silent-base-held-the-queue.md)
 - [A job whose output was silent could not be cancelled, and held up the queue](silent-output-held-the-queue.md)
+- [A job with an unknown ending kept all later jobs from its output](an-unknown-job-held-up-its-output.md)
 - [A leader whose share hung in an upload or a clean-up never yielded](leader-hung-in-an-upload-or-a-clean-up.md)
 - [A message of over 1 GiB hung its job](message-of-over-a-gibibyte.md)
 - [A reader's note held up its job, or did not protect it](reading-notes-held-up-jobs.md)

@@ -13,12 +13,11 @@ metadata and pandas' note. Following the true order was rejected: files may disa
 
 No file shows that DuckDB's text was an `ENUM`, and DuckDB itself reads it back as `VARCHAR`. A Delta table likewise declares plain values.
 
-**A regression.** An independent test replaced categories by their codes with pyarrow, which keeps pandas' note, and was refused. A note no longer
-counts for a plain column that has the type which it gives for the codes.
+**Two exceptions that were tried and removed** (5752b89f has them). Categories passed if each dictionary ascended, but an independent test wrote `low < mid` to one
+file and `high` to the next, and `dedup` kept `mid`. And pandas' note did not count for a plain column of the codes' type, but int8 categories that pyarrow has
+rewritten look the same. Codes under a new name pass.
 
 **Test.** `tests/e2e/inputs/test_order_of_values.py`.
 
 **Cost.** A filter such as `stars >= 4` on ordered categories can be refused even if their order happens to be the plain one. For numbers no Parquet file tells:
-pandas writes the values 1, 2, 3 to the very same bytes under the orders 1 < 2 < 3 < 7 and 3 < 1 < 2 < 7. Nor do a partition's folders. Where a file does
-keep the order, its dictionaries are read, and pass if they ascend: any in an Arrow file, and those of text that Arrow wrote to Parquet. That takes one
-read for each row group.
+pandas writes the values 1, 2, 3 to the very same bytes under the orders 1 < 2 < 3 < 7 and 3 < 1 < 2 < 7. Nor do a partition's folders.

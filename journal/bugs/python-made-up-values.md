@@ -22,4 +22,4 @@ of every type, and no stand-in for a missing row changes what the others mean.
 the same path as before.
 
 **A second test** found that pandas' NaN for a missing packed vector was then refused, and that any list of text in a frame switched the check off.
-Both are mended, with the last two tests of `tests/python/test_frames.py`.
+A third found an unread list refused beside packed vectors. All are mended, with the last three tests of `tests/python/test_frames.py`.

@@ -17,7 +17,7 @@ if either table has several. `digest` refuses `--queries` for a deduplication.
 
 **Cost.** None.
 
-**A second test** found a recall of 1 for a partition that a Delta writer had dropped. One without files now counts only if its job left no rows.
+**A second test** found a recall of 1 for a partition that a Delta writer had dropped. One without files now counts only if its job left no rows, or the log has lost its report. A third found the same for a whole table.
 
 **A third** saw `digest --queries` call a result wrong after a file was added to its queries. Like `verify`, it now compares
 them with the job's record first, and exits with 3. See `test_digest_tells_changed_queries_from_wrong_ranks`.

@@ -174,11 +174,15 @@ void RunVerify(VerifySettings& settings, Console& console) {
 // Sums over no rows prove nothing, unless a job has left none.
 tools::PinnedResult PinWritten(Store& store, const std::string& url, const OutputPartition& partition) {
   tools::PinnedResult result = tools::PinResult(store, url, partition);
-  if (!result.files().empty() || partition.key().empty()) return result;
-  // It may have no rows only if its job left none.
-  auto job = delta::FindProvenance(store, url, partition.value()).value_or(delta::Provenance());
-  if (const auto report = ParseReport(job.notes["nearjoinReport"]); report && report->result_rows() == 0)
+  if (!result.files().empty()) return result;
+  // It may have no rows only if its job left none, as far as the log still tells.
+  auto job = delta::FindProvenance(store, url, partition.value());
+  if (job ? ParseReport(job->notes["nearjoinReport"]).value_or(Report()).result_rows() == 0
+          : partition.key().empty())
     return result;
+  if (partition.key().empty())
+    throw Error(ErrorKind::kInput, std::format("the rows of {} have been deleted", url),
+                "run its join again");
   throw Error(ErrorKind::kInput,
               std::format("there is no result for {}={} at {}", partition.key(), partition.value(), url),
               "give the --partition of a finished join");

@@ -1,7 +1,10 @@
 """A job that was accepted should outlast a mount that was missing for a while."""
 
+import subprocess
+
 import defects
 import pytest
+from harness import wait_until
 from open_bugs import NIGHT, known_issue, setting_up
 
 
@@ -22,3 +25,24 @@ def test_a_job_that_was_accepted_with_no_worker_up_commits(
         cluster.restart(worker)
         ending = nearjoin.run("wait", "night", *client, "--patience", 10 if trigger else 200, code=None)
     assert ending.returncode == 0, ending.stderr
+
+
+@pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a node its own mounts")
+@known_issue("for a new output, any lasting file in the bare mount point passes for the share")
+def test_no_new_output_is_committed_beside_a_placeholder(
+    nearjoin, start_cluster, small_tables, tmp_path, trigger
+):
+    with setting_up():
+        share = tmp_path / "share"
+        nearjoin.run("join", *small_tables, "--out", share / "monday.parquet")
+        cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+        (leader,), (worker,) = cluster.coordinators, cluster.workers
+        defects.unmount(cluster, leader, share)
+        wait_until(lambda: cluster.status()["leading"])
+        inside = ["nsenter", "-t", str(leader["pid"]), "-m"]
+        defects.restart_with(cluster, worker, launcher=inside)
+        if trigger:
+            subprocess.run([*inside, "touch", share / "NOT_MOUNTED"], check=True)
+        join = ["join", *small_tables, "--out", share / "tuesday.parquet", "--cluster", cluster.file]
+        ending = nearjoin.run(*join, "--patience", 100 if trigger else 3, code=None)
+    assert ending.returncode != 0 or (share / "tuesday.parquet").exists()

@@ -181,6 +181,12 @@ def test_a_missing_packed_vector_may_be_pandas_nan():
     assert found.to_arrow()["base_id"].to_pylist() == [0, 2]
 
 
+def test_lists_beside_packed_vectors_may_mix_their_types():
+    base = pd.DataFrame({"id": [0, 1], "emb": [b"\x01", b"\x03"], "tokens": [np.array([7], np.int32), [9]]})
+    found = nearjoin.join(np.array([[3]], np.uint8), base, vector_type="bits", metric="hamming")
+    assert found.to_arrow()["base_id"].to_pylist() == [1, 0]
+
+
 def test_a_list_of_text_hides_no_mix_of_16_bit_rows():
     base = pd.DataFrame({"id": [0, 1], "emb": [np.array([7, 9], np.uint16), [0, 0]], "tags": [["a"]] * 2})
     with pytest.raises(nearjoin.InputError, match="rows of integers beside"):

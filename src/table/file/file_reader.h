@@ -77,8 +77,6 @@ class FileReader {
   FieldPtr field(int column) const { return columns().Flat(column); }
   // The same, with whatever its writer said of it that reading drops. See file/order.h.
   virtual FieldPtr AsWritten(int column) const { return field(column); }
-  // Whether the file keeps the declared order of a dictionary's values, and that is their plain one.
-  virtual bool HasAscendingCategories(int /*column*/) { return false; }
 
   // What a snapshot must know of the file. Later readers get the seek points back in their DataFile.
   virtual Survey TakeSurvey(const SurveyRequest& request) = 0;

@@ -61,14 +61,11 @@ void RequireOrder(const arrow::Field& column, const std::string& url) {
                      extension.empty() ? column.type()->ToString() : Quote(extension)));
 }
 
-void RequireOrder(FileReader& file, const std::string& name, const std::string& url) {
+void RequireOrder(const FileReader& file, const std::string& name, const std::string& url) {
   const int place = file.columns().Find(name, url);
   const FieldPtr column = place < 0 ? nullptr : file.AsWritten(place);
   if (column) {
     RequireUsable(*file.field(place));
-    const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(column->type().get());
-    if (dictionary != nullptr && dictionary->ordered() && file.HasAscendingCategories(place))
-      return RequireOrder(*column->WithType(dictionary->value_type()), url);
     RequireOrder(*column, url);
   }
   if (IsNotedAsOrdered(*file.schema(), name, column.get())) Refuse(name, url, kCategories);

@@ -18,6 +18,6 @@ class NoOrder : public Error {
 // Throws NoOrder, as kUsage, unless the plain values of this column of `url` are known to be in its order.
 void RequireOrder(const arrow::Field& column, const std::string& url);
 // The same for the column that has this name in a file, or in the folders above it.
-void RequireOrder(FileReader& file, const std::string& name, const std::string& url);
+void RequireOrder(const FileReader& file, const std::string& name, const std::string& url);
 
 }  // namespace nearjoin::table

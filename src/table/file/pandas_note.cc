@@ -39,13 +39,11 @@ std::optional<RangeIndex> NamedRangeIndex(const arrow::Schema& schema) {
 
 bool IsNotedAsOrdered(const arrow::Schema& schema, const std::string& name, const arrow::Field* column) {
   const Json note = NoteOf(schema);
-  // pyarrow declares categories as a dictionary, and keeps the note when a column is cast to text or replaced
-  // by its codes.
-  const bool may_be_stale = column != nullptr && column->type()->id() != arrow::Type::DICTIONARY &&
-                            At(note, "/creator/library") == "pyarrow";
-  if (may_be_stale && arrow::is_string(HeldType(column->type())->id())) return false;
+  // pyarrow stores categories of text as such, so plain text has been cast since the note was made.
+  if (column != nullptr && column->type()->id() != arrow::Type::DICTIONARY &&
+      arrow::is_string(HeldType(column->type())->id()) && At(note, "/creator/library") == "pyarrow")
+    return false;
   return std::ranges::any_of(At(note, "/columns"), [&](const Json& noted) {
-    if (may_be_stale && At(noted, "/numpy_type") == column->type()->ToString()) return false;
     const Json& own = At(noted, noted.contains("field_name") ? "/field_name" : "/name");
     if (At(noted, "/metadata/ordered") != true || !own.is_string()) return false;
     return column != nullptr ? own == column->name() : absl::EqualsIgnoreCase(own.get<std::string>(), name);

@@ -1,7 +1,6 @@
 #include "table/ipc/ipc_file.h"
 
 #include <arrow/array.h>
-#include <arrow/compute/exec.h>
 #include <arrow/ipc/dictionary.h>
 #include <arrow/ipc/message.h>
 #include <arrow/ipc/reader.h>
@@ -95,19 +94,6 @@ class IpcFile : public FileReader {
 
   const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
   uint64_t rows() const override { return *points_[kBatches].before().rbegin(); }
-
-  bool HasAscendingCategories(int column) override {
-    bool ascends = true;
-    ForEachBatch(column, 0, rows(), [&](const Piece& piece) {
-      const auto values =
-          dynamic_cast<const arrow::DictionaryArray&>(*piece.Cut(piece.array, 0, 1)).dictionary();
-      const int64_t steps = values->length() - 1;
-      if (steps < 1) return;
-      const auto rises = arrow::compute::CallFunction("less", {values->Slice(0, steps), values->Slice(1)});
-      ascends &= rises.ok() && rises->array_as<arrow::BooleanArray>()->true_count() == steps;
-    });
-    return ascends;
-  }
 
   Survey TakeSurvey(const SurveyRequest& request) override {
     Survey survey{.seek_points = {{}, points_[kDictionaries]}};

@@ -5,7 +5,6 @@
 #include <arrow/array/concatenate.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/schema.h>
-#include <parquet/encoding.h>
 #include <parquet/statistics.h>
 
 #include <algorithm>
@@ -59,25 +58,6 @@ bool HasLikeInArrow(const parquet::LogicalType& type) {
   return type.is_none() || type.is_null() || type.is_string() || type.is_JSON() || type.is_UUID() ||
          type.is_int() || type.is_decimal() || type.is_float16() || type.is_date() || type.is_time() ||
          type.is_timestamp();
-}
-
-bool UsesOnlyItsDictionary(const parquet::ColumnChunkMetaData& chunk) {
-  return chunk.type() == parquet::Type::BYTE_ARRAY && DataPages(chunk) > 0 &&
-         std::ranges::all_of(chunk.encoding_stats(), [](const auto& pages) {
-           return pages.page_type == parquet::PageType::DICTIONARY_PAGE ||
-                  pages.encoding == parquet::Encoding::RLE_DICTIONARY ||
-                  pages.encoding == parquet::Encoding::PLAIN_DICTIONARY;
-         });
-}
-
-bool HasAscendingTexts(const ColumnChunk::Dictionary& page) {
-  Expect(page.values <= page.body->size(), "a dictionary is cut short");
-  const auto decoder = parquet::MakeTypedDecoder<parquet::ByteArrayType>(parquet::Encoding::PLAIN);
-  decoder->SetData(page.values, page.body->data(), page.body->size());
-  std::vector<parquet::ByteArray> texts(page.values);
-  decoder->Decode(texts.data(), page.values);
-  return std::ranges::is_sorted(texts, {},
-                                [](const parquet::ByteArray& text) { return std::string_view(text); });
 }
 
 // After an append, the footer is the last file's, but its offsets lead into the first. They then fall short
@@ -135,21 +115,6 @@ class ParquetFile : public FileReader {
     const FieldPtr written =
         manifest_.origin_schema ? FindFlat(*manifest_.origin_schema, read->name(), bytes_.url()) : nullptr;
     return written ? written : read;
-  }
-
-  // Only Arrow's own writer keeps the order, only for text and bytes, and only until it gives up the
-  // dictionary.
-  bool HasAscendingCategories(int column) override {
-    const TypePtr values =
-        dynamic_cast<const arrow::DictionaryType&>(*AsWritten(column)->type()).value_type();
-    bool ascends = arrow::is_base_binary_like(values->id()) &&
-                   footer_.first().created_by().starts_with("parquet-cpp-arrow");
-    const int leaf = Stored(column).column_index;
-    ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
-      ascends = ascends && UsesOnlyItsDictionary(*Group(group)->ColumnChunk(leaf)) &&
-                HasAscendingTexts(Chunk(group, leaf, false).ReadDictionary());
-    });
-    return ascends;
   }
 
   Survey TakeSurvey(const SurveyRequest& request) override {

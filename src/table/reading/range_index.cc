@@ -24,8 +24,6 @@ class IndexedFile : public FileReader {
     return column == index_column_ ? field(column) : file_->AsWritten(Stored(column));
   }
 
-  bool HasAscendingCategories(int column) override { return file_->HasAscendingCategories(Stored(column)); }
-
   Survey TakeSurvey(const SurveyRequest& request) override {
     SurveyRequest stored = request;
     const uint64_t uses = std::erase(stored.attribute_columns, index_column_);

@@ -179,6 +179,14 @@ def test_a_partition_that_no_job_wrote_passes_no_check(nearjoin):
     assert "no result for day=1" in nearjoin.run("digest", "out", "--partition", "day=1", code=INPUT).stderr
 
 
+def test_an_exact_table_whose_rows_were_deleted_gives_no_recall(nearjoin):
+    write_base(BASE)
+    for out in "out", "exact":
+        nearjoin.run("join", *JOB, "--out", out)
+    DeltaTable("exact").delete()
+    assert "have been deleted" in nearjoin.run("recall", "out", "--exact", "exact", code=INPUT).stderr
+
+
 def test_a_deduplication_has_no_ranks_to_check(nearjoin):
     nearjoin.run("dedup", "--table", "queries.parquet", "--min-score", 0.9, "--out", "out.parquet")
     nearjoin.run("digest", "out.parquet", "--queries", "queries.parquet", "-k", 1, code=USAGE)

@@ -56,8 +56,15 @@ def in_a_later_group(folder):
     pq.write_table(with_tier(tier), folder / "b.parquet", row_group_size=1)
 
 
-def ascending(values):
-    return with_tier(pa.array(pd.Categorical(values, ordered=True)))
+def replaced_by_codes(folder):
+    table = pa.Table.from_pandas(COPIES.to_pandas().assign(tier=pd.Categorical(NUMBERS, ordered=True)))
+    pq.write_table(table.set_column(2, "tier", table["tier"].chunk(0).indices), folder / "b.parquet")
+
+
+def in_ascending_pieces(folder):
+    for name, rows, tiers in ("a", COPIES[:1], ["high"]), ("b", COPIES[1:], ["mid", "low"]):
+        tier = pa.array(pd.Categorical(tiers, ordered=True))
+        pq.write_table(rows.append_column("tier", tier), folder / f"{name}.parquet")
 
 
 def intervals(folder):
@@ -83,6 +90,8 @@ WITHOUT_ORDER = {
     "no dictionary": (lambda at: frame(SEEMING).to_parquet(at / "b.parquet", use_dictionary=False), "tier"),
     "numbers that come in order": (lambda at: frame([1, 2, 3]).to_parquet(at / "b.parquet"), "tier"),
     "later group": (in_a_later_group, "tier"),
+    "pieces that each ascend": (in_ascending_pieces, "tier"),
+    "codes that the note calls categories": (replaced_by_codes, "tier"),
     "polars": (lambda at: ENUMS.write_parquet(at / "b.parquet"), "tier"),
     "earlier polars": (arrow(with_tier(UNFLAGGED, {"_PL_ENUM_VALUES": "3;low3;mid4;high"})), "tier"),
     "marked copy": (arrow(in_struct(with_tier(pa.array(NAMES), {"nearjoinOrdered": ""}))), "shop.tier"),
@@ -141,11 +150,6 @@ def cast_to_text(folder):
     pq.write_table(table.set_column(2, "tier", table["tier"].cast(pa.string())), folder / "b.parquet")
 
 
-def replaced_by_codes(folder):
-    table = pa.Table.from_pandas(COPIES.to_pandas().assign(tier=pd.Categorical(NUMBERS, ordered=True)))
-    pq.write_table(table.set_column(2, "tier", table["tier"].chunk(0).indices), folder / "b.parquet")
-
-
 @pytest.mark.parametrize(
     "write",
     [
@@ -156,11 +160,6 @@ def replaced_by_codes(folder):
         parquet(with_tier(pa.array([bytes([n] * 16) for n in NUMBERS], pa.uuid()))),
         parquet(with_tier(pa.array(NUMBERS, pa.duration("s")))),
         cast_to_text,
-        replaced_by_codes,
-        lambda at: ascending(NAMES).to_pandas().rename_axis("row").to_parquet(at / "b.parquet"),
-        lambda at: pq.write_table(ascending(NAMES), at / "b.parquet", row_group_size=2),
-        arrow(ascending(NAMES)),
-        arrow(ascending(NUMBERS)),
     ],
 )
 def test_plain_values_go_by_their_own_order(run, tmp_path, write):
