@@ -42,6 +42,23 @@ auto RunWrite(S3Session& session, const Attempt& attempt, std::optional<int> fat
   return outcome;
 }
 
+constexpr std::string_view kProbeBytes = "probe";
+
+std::string ProbeIn(const std::string& folder) {
+  return std::format("{}/_{}.probe", folder, std::string(Aws::Utils::UUID::RandomUUID()));
+}
+
+// A passing fault is thrown.
+std::optional<Error> DenialIn(const auto& write) {
+  try {
+    write();
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return error;
+  }
+}
+
 class MultipartUpload final : public Upload {
  public:
   MultipartUpload(S3Session& session, std::string url, std::optional<std::string> replaced_etag)
@@ -65,17 +82,18 @@ class MultipartUpload final : public Upload {
   }
 
   // A small object goes in one request, which a server may take whatever its condition. So its bytes go
-  // ahead as the part of an upload that is dropped. That needs the same rights, and replaces nothing.
+  // ahead as the part of an upload that is dropped, which replaces nothing. A policy may deny such uploads
+  // and allow that request, which the same writes to a neighbour tell.
   void Check() override {
     if (!id_.empty()) return;
     MultipartUpload trial(session_, url_, std::nullopt);
-    auto begun = trial.TryToBegin();
-    // A small object does not need a server that takes parts.
-    if (!begun.IsSuccess() && !HasStatus(begun, 403) && !IsPassing(begun.GetError())) return;
-    trial.Begin(std::move(begun));
-    if (pending_.empty()) return;
-    trial.parts_->Send(pending_);
-    trial.parts_->Finish();
+    const auto denial = trial.DenialOf(pending_);
+    if (!denial) return;
+    const std::string probe = ProbeIn(url_.substr(0, url_.rfind('/')));
+    if (!MultipartUpload(session_, probe, std::nullopt).DenialOf(pending_)) throw Error(*denial);
+    if (!trial.id_.empty()) return;  // It may write this object.
+    if (DenialIn([&] { PutS3Object(session_, probe, kProbeBytes, IfExists::kKeep); })) throw Error(*denial);
+    session_.Send(&S3Client::DeleteObject, RequestFor<model::DeleteObjectRequest>(probe));
   }
 
   void Finish() override {
@@ -113,6 +131,18 @@ class MultipartUpload final : public Upload {
   }
 
  private:
+  std::optional<Error> DenialOf(const std::string& part) {
+    auto begun = TryToBegin();
+    // A small object does not need a server that takes parts.
+    if (!begun.IsSuccess() && !HasStatus(begun, 403) && !IsPassing(begun.GetError())) return std::nullopt;
+    return DenialIn([&] {
+      Begin(std::move(begun));
+      if (part.empty()) return;
+      parts_->Send(part);
+      parts_->Finish();
+    });
+  }
+
   // Returns how many bytes are pending.
   size_t Keep(std::string_view piece) {
     const auto held = deadline::HoldCaller();
@@ -207,11 +237,10 @@ std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url
 }
 
 void RequireS3Conditions(S3Session& session, const std::string& folder, bool may_have_parts) {
-  const std::string url = std::format("{}/_{}.probe", folder, std::string(Aws::Utils::UUID::RandomUUID()));
-  constexpr std::string_view kBytes = "probe";
+  const std::string url = ProbeIn(folder);
   const auto put = [&] {
-    return RequireETag(session.Send(
-        &S3Client::PutObject, RequestToWrite<model::PutObjectRequest>(url, kBytes, ChecksumOf(kBytes))));
+    return RequireETag(session.Send(&S3Client::PutObject, RequestToWrite<model::PutObjectRequest>(
+                                                              url, kProbeBytes, ChecksumOf(kProbeBytes))));
   };
   const auto write_anew = [&]() -> std::string {
     return ResultOf(session.retries.Run(put), "write", url).GetETag();
@@ -223,7 +252,7 @@ void RequireS3Conditions(S3Session& session, const std::string& folder, bool may
 
   const auto replaces = [&](const std::string& replaced_etag, bool in_parts) {
     MultipartUpload upload(session, url, replaced_etag);
-    upload.Append(kBytes);
+    upload.Append(kProbeBytes);
     if (in_parts) upload.EndPart();
     return upload.FinishUnlessReplaced();
   };

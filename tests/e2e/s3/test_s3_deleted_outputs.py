@@ -137,3 +137,17 @@ def test_a_job_does_not_end_while_its_upload_may_land(
         wait_until(has_landed.is_set)
         assert nearjoin.json("wait", *job)["result_rows"] == 100
     assert pq.read_table(out.removeprefix("s3://"), filesystem=minio.filesystem).num_rows == 100
+
+
+@pytest.mark.parametrize("name", ["out.parquet", "table"])
+@pytest.mark.parametrize("denied", ["uploads", "partNumber"])
+def test_a_small_commit_needs_no_right_to_upload_in_parts(nearjoin, minio, small_tables, name, denied):
+    def deny(exchange):
+        is_denied = denied in exchange.path.partition("?")[2]
+        return exchange.refuse(403, "AccessDenied") if is_denied else exchange.pass_on()
+
+    bucket = minio.new_bucket()
+    with s3_front(minio, deny) as env:
+        nearjoin.run("join", *small_tables, "--out", f"{bucket}/{name}", "--patience", 2, env=env)
+    stored = minio.client.list_objects_v2(Bucket=bucket.removeprefix("s3://"))["Contents"]
+    assert not [each for each in stored if each["Key"].endswith(".probe")]
