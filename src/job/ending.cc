@@ -79,7 +79,9 @@ class Try {
       is_sound_[NameOfParts(proposal)] = true;
     outcome_ = proposal_ = Sealed(std::move(proposal));
     try {
-      if (WordOf(outcome_) == Word::kCommit && !ledger_.ReadOutcome(*plan_)) {
+      if (ledger_.ReadOutcome(*plan_)) {
+        ReleaseRoom();  // An earlier try's. Even a record that exists is written aside first.
+      } else if (WordOf(outcome_) == Word::kCommit) {
         if (auto waiting = Rehearse()) return std::move(*waiting);
       }
       outcome_ = ledger_.Decide(Sealed(outcome_));
@@ -164,8 +166,12 @@ class Try {
     has_reserved_ = true;
   }
 
-  void ReleaseRoom() const {
-    if (!IsS3(target_)) FaultOf([&] { held_->Delete(ReserveUrl()); }, /*gives_up=*/true);
+  void ReleaseRoom() {
+    const auto release = [&] {
+      if (!held_) Hold();
+      if (!IsS3(target_)) held_->Delete(ReserveUrl());
+    };
+    FaultOf(release, /*gives_up=*/true);
   }
 
   JobStatus Settle() {

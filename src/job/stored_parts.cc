@@ -53,8 +53,9 @@ bool IsSound(Store& store, const std::string& root, const Part& part, const std:
     std::optional<ObjectInfo> file;
     Insist(store, root, [&] { file = store.Stat(std::format("{}/{}", root, part.path())); });
     if (!file) return false;
-    // An earlier release's outcome has no checksums, but its Parquet files have their own.
-    if (!part.has_crc32()) return part.is_companion() || RowsIfSound(store, *file);
+    // An earlier release's outcome has no checksums. Its data files have their own, and the rest is made
+    // again.
+    if (!part.has_crc32()) return !part.is_companion() && RowsIfSound(store, *file);
     uint32_t crc = 0;
     std::string piece;
     for (uint64_t at = 0; at < file->size; at += piece.size()) {

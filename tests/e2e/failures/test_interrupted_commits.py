@@ -6,6 +6,7 @@ import signal
 import subprocess
 
 import defects
+import psutil
 import pyarrow.parquet as pq
 import pytest
 from defects import A_PART, THE_OUTCOME, THE_VERDICT
@@ -174,3 +175,38 @@ def test_a_job_commits_on_a_disk_that_fills_after_its_decision(nearjoin, tmp_pat
     assert b"No space left" in filling.stderr
     job.send_signal(signal.SIGCONT)
     assert job.wait(60) == 0
+
+
+@needs_mounts
+@each_output
+def test_a_rerun_takes_the_room_that_its_first_try_reserved(nearjoin, tmp_path, name):
+    (disk := tmp_path / "disk").mkdir()
+    join = [*join_to(tmp_path, f"disk/{name}"), *NIGHT, "--patience", 5]
+    script = """mount -t tmpfs -o size=2m small "$0" && "$@"
+        dd if=/dev/zero of="$0/filler" bs=4k count=1024 || env -u LD_PRELOAD "$@"
+    """
+    launcher = [*defects.OWN_MOUNTS, "sh", "-c", script, disk]
+    shell = nearjoin.start(*join, env=defects.pausing_after(THE_OUTCOME, tmp_path), launcher=launcher)
+    (job,) = wait_until(
+        lambda: [
+            each for each in psutil.Process(shell.pid).children() if each.status() == psutil.STATUS_STOPPED
+        ]
+    )
+    job.kill()
+    _, errors = shell.communicate(timeout=60)
+    assert (shell.returncode, "No space left" in errors) == (0, True), errors
+
+
+def test_a_companion_without_a_checksum_is_made_again(nearjoin, tmp_path):
+    join, index = join_to(tmp_path, "out"), tmp_path / "index"
+    build = ["index", "--base", join[join.index("--base") + 1], "--out", index, "--lists", 4, *NIGHT]
+    defects.killed_at(nearjoin, THE_OUTCOME, *build)
+    outcome = json.loads((file := index / "_nearjoin/jobs/night/outcome.json").read_text())
+    del outcome["nearjoinCrc32"]
+    for part in outcome["parts"]:
+        del part["crc32"]  # As an earlier release left it.
+    file.write_text(json.dumps(outcome))
+    damage(index, "_lists.bin")
+    nearjoin.run(*build)
+    nearjoin.run(*join, "--index", index, "--approx", "--nprobe", 4)
+    assert read_rows(tmp_path / "out") == EXPECTED
