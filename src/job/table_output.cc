@@ -108,6 +108,8 @@ class TableOutput : public Output {
       return JobTags(
           delta::Replay(store_, url_, delta::Detail::kMetadata, {}, &pool_).value_or(delta::State()));
     });
+    // As the log would have them, whose JSON has no negative zero.
+    const std::string own_digest = DigestOfNote(delta::Json::parse(ToJson(plan_.spec())).dump());
     bool has_lost_options = false;
     for (const delta::JobTag& tag : tags | std::views::reverse) {
       if (JobOfJobRun(tag.job_id) != plan_.job_id() ||
@@ -115,7 +117,7 @@ class TableOutput : public Output {
         continue;
       const std::string digest = DigestOfNote(NoteAt(store_, url_, tag.version, kOptionsNote).dump());
       has_lost_options |= digest.empty();
-      if (digest != DigestOf(plan_.spec())) continue;
+      if (digest != own_digest) continue;
       // Until it has ended, its entry may not be durable.
       if (delta::HasMarker(store_, url_, tag.job_id))
         delta::FindPublished(store_, url_, {.job_id = tag.job_id});

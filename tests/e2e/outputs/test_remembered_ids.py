@@ -127,3 +127,13 @@ def test_no_job_starts_a_new_log_in_a_table_that_is_being_restored(nearjoin, joi
     has_ending = job == "first" and "_nearjoin" in copied
     nearjoin.run(*join("table", job, 1), code=0 if has_ending else USAGE)
     assert not (tmp_path / "table/_delta_log").exists()
+
+
+@each_output
+def test_a_threshold_of_negative_zero_is_remembered(nearjoin, join, tmp_path, name):
+    monday = join(name, "monday", 1, "--metric", "cosine", "--min-score=-0.0")
+    nearjoin.run(*monday)
+    nearjoin.run(*join(name, "tuesday", 2))
+    shutil.rmtree(tmp_path / name / "_nearjoin", ignore_errors=True)
+    nearjoin.run(*monday)
+    assert k_of(tmp_path / name) == 2
