@@ -3,12 +3,14 @@
 import shutil
 
 from defects import THE_OUTCOME, THE_VERDICT, killed_at
-from harness import INPUT
+from harness import INPUT, wait_until
 from open_bugs import (
     NIGHT,
+    job_status,
     known_issue,
     paused_after_a_part,
     setting_up,
+    submit,
 )
 
 
@@ -39,3 +41,22 @@ def test_a_file_s_job_ends_if_it_has_lost_its_parts_and_its_inputs(nearjoin, sma
         next(tmp_path.glob(".out.parquet.nearjoin/**/*.pq")).unlink()
         shutil.rmtree(base)
     nearjoin.run(*join, code=INPUT)
+
+
+@known_issue("a later leader cannot tell a dropped table from restored records, unless a worker has the job")
+def test_a_job_fails_if_its_table_was_made_anew_while_all_nodes_were_down(
+    nearjoin, start_cluster, endless_tables, small_tables, tmp_path, trigger
+):
+    out = tmp_path / "out"
+    with setting_up():
+        cluster = start_cluster(1)
+        submit(cluster, "join", *endless_tables, "--out", out, *NIGHT)
+        wait_until(lambda: job_status(cluster)["progress"] > 0)
+        nodes = [*cluster.coordinators, *(cluster.workers if trigger else [])]
+        for node in nodes:
+            cluster.kill(node)
+        out.rename(tmp_path / "dropped")
+        nearjoin.run("join", *small_tables, "--out", out)
+        for node in nodes:
+            cluster.restart(node)
+    nearjoin.run("wait", "night", "--cluster", cluster.file, "--patience", 5, code=INPUT)

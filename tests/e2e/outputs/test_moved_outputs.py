@@ -23,32 +23,42 @@ def late_parts(nearjoin, tmp_path):
     job.send_signal(signal.SIGCONT)
     _, errors = job.communicate(timeout=TIMEOUT_SECONDS)
     assert job.returncode == UNAVAILABLE, errors
-    # As if an earlier release had failed it, and been killed before it tidied. Only the ending then tells.
-    records = out / "_nearjoin/jobs/night"
-    shutil.copy(records / "outcome.json", records / "ending.json")
-    shutil.copytree(moved / "data", out / "data", dirs_exist_ok=True, copy_function=shutil.copy)
-    shutil.rmtree(out / "_data", ignore_errors=True)
     parts = list(out.glob("data/**/*.pq"))
     assert parts
     return parts
 
 
-@pytest.mark.parametrize("job_id", ["night", "another"])
+@pytest.fixture
+def ending(tmp_path, late_parts):
+    """0.4.0 failed such a job. If it was killed before it tidied, only its ending tells."""
+    records = tmp_path / "out/_nearjoin/jobs/night"
+    shutil.rmtree(tmp_path / "out/_data")
+    return shutil.copy(records / "outcome.json", records / "ending.json")
+
+
+@pytest.mark.parametrize("job_id", ["night", "another", None])
 def test_clean_frees_them_after_the_retention(nearjoin, small_tables, tmp_path, late_parts, job_id):
     clean = ["clean", "--out", tmp_path / "out", "--delete"]
-    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--job-id", job_id)
+    if job_id:
+        nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--job-id", job_id)
     nearjoin.run(*clean)
     assert all(part.exists() for part in late_parts)
     assert nearjoin.json(*clean, "--retention", "0s")["unfinished_jobs"] == []
     assert not any(part.exists() for part in late_parts)
-    nearjoin.run("verify", *small_tables, "--out", tmp_path / "out")
+    if job_id:
+        nearjoin.run("verify", *small_tables, "--out", tmp_path / "out")
+
+
+@pytest.mark.usefixtures("ending")
+@pytest.mark.parametrize("job_id", ["night", "another"])
+def test_an_earlier_release_s_ending_frees_them_too(nearjoin, small_tables, tmp_path, late_parts, job_id):
+    test_clean_frees_them_after_the_retention(nearjoin, small_tables, tmp_path, late_parts, job_id)
 
 
 @pytest.mark.parametrize("change", [{"state": "COMMITTED"}, {"run_id": "night-0123456789abcdef"}], ids=str)
-def test_no_other_ending_frees_them(nearjoin, small_tables, tmp_path, late_parts, change):
-    file = tmp_path / "out/_nearjoin/jobs/night/ending.json"
-    ending = json.loads(file.read_text())
-    file.write_text(json.dumps(ending | {"status": ending["status"] | change}))
+def test_no_other_ending_frees_them(nearjoin, small_tables, tmp_path, late_parts, ending, change):
+    record = json.loads(ending.read_text())
+    ending.write_text(json.dumps(record | {"status": record["status"] | change}))
     nearjoin.run("join", *small_tables, "--out", tmp_path / "out")
     nearjoin.run("clean", "--out", tmp_path / "out", "--delete", "--retention", "0s")
     assert all(part.exists() for part in late_parts)
