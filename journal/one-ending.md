@@ -52,7 +52,7 @@ therefore void. A file has no such choice. It takes a late write, a second try t
 | Option | Result |
 |---|---|
 | Send the file with an `If-Match` that must fail | MinIO takes it if there is no such object, which would publish before the decision |
-| **Send it as the part of an upload that is then dropped** | Chosen. It needs the same rights, and can replace nothing |
+| **Send it as the part of an upload that is then dropped** | Chosen. It can replace nothing. It may need other rights, so a denial is [checked on a neighbour](bugs/jobs-that-could-not-end.md) |
 
 ## A table that was made anew
 

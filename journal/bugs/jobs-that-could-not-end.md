@@ -15,6 +15,13 @@
 The simulator also found a superseded job that was "cancelled" after a restore: the verdict that `clean` wrote for it had only its
 failure. It now copies the whole ending.
 
+An independent test of this fix found two more:
+- **A regression.** Keys that must ask for encryption could no longer write a small file on MinIO, since the part of an upload carries no
+  such header. A denied rehearsal now counts only if a neighbour takes the same upload, or if the upload cannot begin and the neighbour
+  refuses a plain put too. Only a denial costs those requests. Test: `test_a_small_commit_needs_no_right_to_upload_in_parts`.
+- A rerun on a full disk wrote the outcome aside before it freed the reserve. It now frees that first. Test:
+  `test_a_rerun_takes_the_room_that_its_first_try_reserved`.
+
 [The design](../one-ending.md) has the options, and the two cases that stay unknown.
 
 **Tests.** `test_interrupted_commits.py`, `test_a_job_whose_commit_is_denied_from_the_start_fails`, and

@@ -13,4 +13,8 @@
 **Tests.** `test_remembered_ids.py`, and `AFullFooterLeavesUnknownOnlyAJobThatMayHaveBeenInIt`.
 
 **Cost.** An id that has written an output never runs there again with the same options. A footer grows by about 70 bytes a job.
-An Iceberg table's catalog is not asked.
+
+**Siblings,** found by an independent test of this fix. A table forgot an id with a threshold of -0.0, which its log stores as 0: both
+sides now pass through that JSON. An Iceberg table was not asked at all. Only Python reaches its catalog, so such a retry does its work
+again, and Python then finds the snapshot with that id and those options, and commits nothing. That also settles a race of two clusters.
+An expired snapshot no longer tells. Tests: `test_a_threshold_of_negative_zero_is_remembered` and `test_iceberg_retries.py`.

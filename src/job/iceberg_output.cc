@@ -68,9 +68,10 @@ class IcebergOutput : public Output {
     if (WordOf(outcome) == ending::Word::kCommit) {
       RequireEncryption(plan_.spec().iceberg());
       *proposal.mutable_status() = outcome.status();
-      for (const Part& part : outcome.parts()) (*proposal.add_parts() = part).clear_crc32();
+      *proposal.mutable_parts() = outcome.parts();
       proposal.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
       for (const auto& [name, note] : NotesOf(plan_)) (*proposal.mutable_notes())[name] = note;
+      (*proposal.mutable_notes())["nearjoinOptionsDigest"] = DigestOfNote(proposal.notes().at(kOptionsNote));
       if (const Report& report = outcome.status().report(); report.has_empty_input())
         *proposal.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
     }

@@ -9,10 +9,13 @@ marks on an offer. One that commits it and one that drops it each write their ow
 import base64
 import hashlib
 import json
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from pyarrow import fs
 from pyiceberg.io.pyarrow import PyArrowFileIO
 from pyiceberg.table import Table
@@ -26,6 +29,7 @@ from nearjoin._iceberg.syncing import sync
 
 FORMAT_VERSIONS = (1, 2, 3, 4)
 RUN_NOTE = "nearjoinJobId"
+PIECE_BYTES, PARTS_READ_AT_ONCE = 8 << 20, 8
 COMMITTED, DROPPED = "committed", "dropped"  # Any other mark is the claim of a registration.
 
 
@@ -78,6 +82,16 @@ def _registration(table: Table) -> str:
     return hashlib.sha256(repr(names).encode()).hexdigest()[:16]
 
 
+def _has_sound_pages(part: pa.Buffer) -> bool:
+    """An earlier release's offer has no checksums, but its files have their own."""
+    try:
+        for _ in pq.ParquetFile(pa.BufferReader(part), page_checksum_verification=True).iter_batches():
+            pass
+    except (OSError, ValueError):
+        return False
+    return True
+
+
 class Offers:
     """Those for one partition, or for the whole table. They are read as the table's readers would."""
 
@@ -108,6 +122,9 @@ class Offers:
             )
         return Offer(Turn(int(record.get("turn", 0)), run), record)
 
+    def runs(self) -> set[str]:
+        return {path.rpartition("/")[2].removesuffix(".json") for path in self._sizes(self._offers)}
+
     def has_records_of(self, job_id: str) -> bool:
         """Of a job without a cluster."""
         return bool(self._sizes(f"_nearjoin/jobs/{job_id}"))
@@ -118,6 +135,31 @@ class Offers:
         sizes = {} if is_dropped else self._sizes(f"data/{offer.turn.run}")
         missing = (part["path"] for part in offer.parts if sizes.get(part["path"]) != part["size"])
         return next((f"{self.folder}/{path}" for path in missing), None)
+
+    def find_damaged(self, offer: Offer) -> str | None:
+        """Reads all its parts back."""
+        with ThreadPoolExecutor(PARTS_READ_AT_ONCE) as pool:
+            verdicts = zip(offer.parts, pool.map(self._is_sound, offer.parts), strict=True)
+            return next(
+                (f"{self.folder}/{part['path']}" for part, is_sound in verdicts if not is_sound), None
+            )
+
+    def _is_sound(self, part: dict[str, Any]) -> bool:
+        try:
+            file = self.files.open_input_file(f"{self._root}/{part['path']}")
+        except FileNotFoundError:
+            return False
+        with file:
+            if "crc32" not in part:
+                return _has_sound_pages(file.read_buffer())
+            crc = 0
+            while piece := file.read(PIECE_BYTES):
+                crc = zlib.crc32(piece, crc)
+            return bool(crc == part["crc32"])
+
+    def withdraw(self, offer: Offer) -> None:
+        """Of a run that is not in the table, and must never be. A later job's sweep deletes its parts."""
+        self._drop(offer)
 
     def remember(self, last: Turn) -> None:
         """Before another job takes its place in the property, after which only its snapshot would tell."""
@@ -134,8 +176,8 @@ class Offers:
         if lacks_snapshots(self._table.metadata):
             return
         last = last_turn(self._table, self.label)
-        for path in self._sizes(self._offers):
-            offer = self.read(path.rpartition("/")[2].removesuffix(".json"))
+        for run in sorted(self.runs()):
+            offer = self.read(run)
             if not offer or not (offer.is_withdrawn or (last and offer.turn <= last)):
                 continue
             if snapshot_of(self._table, offer.turn.run):
@@ -145,7 +187,7 @@ class Offers:
                 self._delete_unused(offer)
             # The next job takes its turn from the last offer, and an unclosed job may still write parts.
             if last and offer.turn < last and not self._sizes(f"_data/{offer.turn.run}"):
-                self._delete(path)
+                self._delete(f"{self._offers}/{run}.json")
                 self._delete_folder(f"_marks/{offer.turn.run}")
 
     def _marks(self, offer: Offer) -> set[str]:

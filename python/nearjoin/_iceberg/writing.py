@@ -17,7 +17,8 @@ from nearjoin._errors import CancelledError, Error, InputError, UnavailableError
 from nearjoin._faults import is_passing
 from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
 from nearjoin._iceberg.folders import current_folder, earlier_folders, folder_at
-from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
+from nearjoin._iceberg.namesakes import find_changed_input, find_earlier_run
+from nearjoin._iceberg.offers import RUN_NOTE, Offers, Turn, last_turn, snapshot_of
 from nearjoin._iceberg.places import metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
 from nearjoin._iceberg.settings import encryption_of
@@ -46,6 +47,9 @@ class IcebergOutput:
             )
         self._callers_table = table
         self._options = options
+        # The folder, and the offers in it, from before this call ran its job.
+        self._waiting: tuple[str, set[str]] | None = None
+        self._has_read_back = False
 
     def arguments(self, inputs: Mapping[str, object]) -> dict[str, object]:
         """For the program. Refuses a table that the job could not be committed to."""
@@ -66,6 +70,8 @@ class IcebergOutput:
             folder = place(location)
         except InputError as error:  # Its hint is for an input.
             raise UsageError(error.message) from None
+        with suppress(OSError):  # The job reports what is wrong with its folder.
+            self._waiting = folder, Offers(table, location, partition.label if partition else "").runs()
         described = {
             "name": name_of(table),
             "columns": base64.b64encode(columns_with_units(table).serialize()).decode(),
@@ -121,26 +127,52 @@ class IcebergOutput:
         if last and (last.run == turn.run or (turn < last and _remembers(table, offers, turn.run))):
             report = report | {"state": "committed", "version": None}
             return report, Expired(report)
+        offer = offers.read(turn.run)
+        if offer and not offer.is_withdrawn and (earlier := find_earlier_run(table, report["job_id"], offer)):
+            offers.withdraw(offer)
+            if url := find_changed_input(earlier, offer):
+                raise UsageError(
+                    f"job id '{report['job_id']}' has written {name_of(table)} before, "
+                    f"and {url} has changed since",
+                    "that job has committed; give each new one its own job_id",
+                )
+            offers.remember(turn)
+            LOGGER.warning(
+                "job %s has written %s before, so nothing is written", report["job_id"], name_of(table)
+            )
+            return self._step(report | {"run_id": earlier[RUN_NOTE]}, tries)
         if last and turn < last:
             _tidy(offers)
             raise CancelledError(
                 f"job {report['job_id']} is not in {name_of(table)}: a later job has replaced its rows"
             )
-        offer = offers.read(turn.run)
         missing = offers.claim(offer) if offer else offers.location(turn.run)
-        if offer and not missing:
+        damaged = offers.find_damaged(offer) if offer and not missing and self._doubts(report) else None
+        if offer and not missing and not damaged:
+            self._has_read_back = True
             if last:
                 offers.remember(last)
             tries.append(Replacement(table, offer, offers.folder, label))
             tries[-1].commit()
         # Otherwise a later job may just have committed, and deleted them.
         elif self._load().metadata_location == table.metadata_location:
+            if damaged:
+                raise InputError(
+                    f"{damaged} is damaged, so the job cannot be committed", "run it again under a new id"
+                )
             raise InputError(
                 f"{missing} is missing, so the job cannot be committed",
                 "run it again under a new id; the catalog and nearjoin must see one store, "
                 "and orphan files must be kept for longer than a job waits for its commit",
             )
         return None
+
+    def _doubts(self, report: Report) -> bool:
+        """The program reads the parts back just before it offers them, but an offer may have waited."""
+        is_fresh = (
+            self._waiting and self._waiting[0] == report["out"] and report["run_id"] not in self._waiting[1]
+        )
+        return not is_fresh and not self._has_read_back
 
     def _folder_with_records(self, table: Table) -> str | None:
         """A job without a cluster stays in the folder in which it began."""

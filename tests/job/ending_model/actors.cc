@@ -116,7 +116,7 @@ void Stepper::Step() {
 void Stepper::Meddle() {
   Files& files = state_.folders[0].of[0];
   const bool is_idle = state_.leaders[0].now.call == kNone && state_.leaders[1].now.call == kNone;
-  // Python checks an offer's parts.
+  // The client, which is not modelled, reads back the parts of an offer that has waited, and refuses damage.
   const bool awaits_commit = files.parts && !state_.folders[0].history.Has(0) &&
                              (world_.kind != Kind::kIceberg || files.verdict == Word::kNone);
   if (!state_.is_deleted && Strikes(kDeletion)) {

@@ -1,0 +1,100 @@
+"""What may happen between an Iceberg job and the call that waits for it or repeats it."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+from test_iceberg_output import (
+    assert_no_orphans,
+    at_next_commit,
+    history,
+    inputs,  # noqa: F401
+    join,
+    new_table,
+    offer,
+)
+
+import nearjoin
+from nearjoin._iceberg.offers import Offers
+
+
+def damage(job_id):
+    part = next(Path("lake").glob(f"**/data/{job_id}-*/*.pq"))
+    content = bytearray(part.read_bytes())
+    scores = pq.read_metadata(part).row_group(0).column(3)
+    content[
+        (scores.dictionary_page_offset or scores.data_page_offset) + scores.total_compressed_size - 1
+    ] ^= 4
+    part.write_bytes(content)
+
+
+def lose_records():
+    shutil.rmtree(next(Path("lake").rglob("_nearjoin")))
+
+
+@pytest.mark.parametrize("has_checksums", [True, False], ids=["new", "earlier release"])
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "sound"])
+def test_a_wait_commits_only_sound_parts(cluster, has_checksums, is_damaged):
+    table = new_table()
+    job_id = offer(table, cluster, job_id=f"night{has_checksums:d}{is_damaged:d}")
+    if not has_checksums:
+        file = next(Path("lake").rglob("_offers/*.json"))
+        record = json.loads(file.read_text())
+        del record["nearjoinCrc32"]
+        for part in record["parts"]:
+            del part["crc32"]
+        file.write_text(json.dumps(record))
+    if is_damaged:
+        damage(job_id)
+        with pytest.raises(nearjoin.InputError, match=r"\.pq is damaged"):
+            nearjoin.wait(job_id, cluster, out=table)
+    else:
+        nearjoin.wait(job_id, cluster, out=table)
+    assert history(table) == ([] if is_damaged else [3])
+
+
+def test_a_retry_commits_no_damaged_part():
+    def refuse(_commit):
+        raise PermissionError
+
+    table = new_table()
+    at_next_commit(table, refuse)
+    with pytest.raises(nearjoin.InputError, match="cannot commit"):
+        join(table, job_id="night")
+    damage("night")
+    with pytest.raises(nearjoin.InputError, match=r"\.pq is damaged"):
+        join(table, job_id="night")
+    assert history(table) == []
+
+
+def test_a_call_does_not_read_back_the_parts_that_it_has_just_made(monkeypatch):
+    monkeypatch.delattr(Offers, "find_damaged")
+    join(table := new_table(), patience=1)
+    assert history(table) == [3]
+
+
+def test_a_retry_without_records_replaces_no_later_result(cluster):
+    table = new_table()
+    monday = join(table, 1, job_id="remembered")
+    join(table, 2)
+    for _ in range(2):
+        retry = join(table, 1, job_id="remembered", cluster=cluster)
+        assert (retry.report["run_id"], retry.version) == (monday.report["run_id"], monday.version)
+    join(table, 3)
+    assert join(table, 1, job_id="remembered", cluster=cluster).report["state"] == "committed"
+    assert history(table) == [1, 2, 3]
+    assert_no_orphans(table)
+
+
+def test_an_id_without_records_takes_other_options_but_no_changed_input():
+    table = new_table()
+    join(table, 1, job_id="night")
+    lose_records()
+    join(table, 2, job_id="night")
+    lose_records()
+    pq.write_table(pq.read_table("base.parquet").slice(1), "base.parquet")
+    with pytest.raises(nearjoin.UsageError, match="has changed since"):
+        join(table, 2, job_id="night")
+    assert history(table) == [1, 2]
