@@ -35,3 +35,12 @@ missed but one that the test deletes. `test_saved_answers_do_not_grow_with_the_p
 The means differ by 3%, which is less than the runs do. Each pass adds a record of progress, a listing and a deletion for each block.
 
 If a synced record of progress is damaged, its blocks now go through their earlier passes again, and not only through that record's.
+
+**Two regressions,** found by an independent test of this fix:
+
+- A worker that woke from a pause still reported the file that its old task had missed, and was believed once it got that block's next task. The block
+  then began again: 134 to 198 tasks were redone, for 7. A report now ends with the task that made it (`tests/cluster/worker/troubles_test.cc`).
+- Slow deletions held up every pass. A sweep that takes over a second now holds up none, until one is quick again, and a failed one is logged
+  (`test_deletions_that_hang_hold_up_no_pass`). Meanwhile the files can pass their bound.
+
+**Open.** Saved answers are not synced, so after a power loss a job in short passes does all its scoring again. So did 0.4.0.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -12,6 +13,11 @@
 #include "plan/steps.h"
 
 namespace nearjoin {
+namespace {
+
+constexpr double kSlowSweepSeconds = 1;
+
+}  // namespace
 
 SpentAnswers::SpentAnswers(Runtime& runtime, const Plan& plan, const TaskBoard& board, Hooks hooks)
     : runtime_(runtime), plan_(plan), board_(board), hooks_(std::move(hooks)), scope_(runtime) {
@@ -39,7 +45,8 @@ bool SpentAnswers::SavesAnswers(uint32_t step) const {
 }
 
 bool SpentAnswers::HoldsUp(uint32_t step) const {
-  return !cannot_save_ && SavesAnswers(step) && step > std::max(first_steps_[step], swept_steps_) + 1;
+  return !cannot_save_ && !deletes_slowly_ && SavesAnswers(step) &&
+         step > std::max(first_steps_[step], swept_steps_) + 1;
 }
 
 // Inherited answers count as one whole file.
@@ -167,13 +174,20 @@ Detached SpentAnswers::Sweep() {
   Store& store = runtime_.store();
   while (std::exchange(is_due_, false)) {
     const uint32_t steps = saved_steps_;
+    const double late_at = runtime_.Now() + kSlowSweepSeconds;
+    scope_.After(kSlowSweepSeconds,
+                 [this, sweep = ++sweeps_] { deletes_slowly_ |= is_sweeping_ && sweeps_ == sweep; });
     const auto files = std::make_shared<std::vector<File>>();
     co_await scope_.Succeeds([&store, files, folders = folders_] { *files = ListFiles(store, folders); });
     if (hooks_.is_being_planned()) files->clear();
     if (std::vector<std::string> spent = SpentAmong(*files); !spent.empty()) {
-      co_await scope_.Succeeds([&store, &pool = runtime_.store_pool(), spent = std::move(spent)] {
-        pool.ParallelFor(spent.size(), [&](size_t file) { store.Delete(spent[file]); });
-      });
+      const bool are_gone =
+          co_await scope_.Succeeds([&store, &pool = runtime_.store_pool(), spent = std::move(spent)] {
+            pool.ParallelFor(spent.size(), [&](size_t file) { store.Delete(spent[file]); });
+          });
+      if (!are_gone && !std::exchange(has_warned_, true))
+        spdlog::warn("job {} cannot delete the answers of its earlier passes", plan_.job_id());
+      deletes_slowly_ = runtime_.Now() >= late_at;
     }
     const bool held_up = std::ranges::any_of(board_.active(), std::bind_front(&SpentAnswers::HoldsUp, this));
     swept_steps_ = steps;

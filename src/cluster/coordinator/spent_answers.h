@@ -7,7 +7,7 @@
 // A step that writes parts may have to write them again, so a block never gets past the first such step here.
 //
 // A step waits until the deletions for the last step but one have been tried, unless progress cannot be
-// saved.
+// saved or deleting is slow.
 //
 // No answer depends on this: a file that is deleted too soon is made again.
 #pragma once
@@ -82,10 +82,13 @@ class SpentAnswers {
   std::vector<std::vector<Turn>> turns_;     // By step and block. Empty unless the step hands on its answers.
   std::vector<uint32_t> first_steps_;        // Of each step: the one with which its blocks began.
   std::map<uint32_t, std::string> folders_;  // By revision: those that may have files to delete.
+  uint32_t sweeps_ = 0;
   uint32_t saved_steps_ = 0;
   uint32_t swept_steps_ = 0;
   bool is_plan_saved_ = false;
   bool cannot_save_ = false;
+  bool deletes_slowly_ = false;  // The sweep that is under way is late, or else the last one was.
+  bool has_warned_ = false;
   bool is_due_soon_ = false;
   bool is_due_ = false;
   bool is_sweeping_ = false;

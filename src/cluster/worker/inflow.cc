@@ -135,7 +135,7 @@ void Inflow::Read(uint32_t index) {
     if (rows) return on_piece(std::move(*rows), 1);
     unasked_.insert(task.index);
     ++allowed_;
-    context_.troubles.Want(task.step, task.index);
+    context_.troubles.Want(task.step, task.index, scope_.life());
     AskAgainSoon(kStuckRetrySeconds);
   };
   // Blocks' answers are read as they were written, with no slot.

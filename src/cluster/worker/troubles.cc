@@ -45,10 +45,10 @@ void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   }
 }
 
-void Troubles::Want(uint32_t step, std::optional<uint32_t> task) {
+void Troubles::Want(uint32_t step, std::optional<uint32_t> task, Life asker) {
   const double now = runtime_.Now();
-  std::erase_if(wanted_at_, [&](const auto& want) { return now - want.second > kWantLastsSeconds; });
-  if (wanted_at_.insert_or_assign({step, task}, now).second) report_now_();
+  std::erase_if(wanted_, [&](const auto& want) { return want.second.HasLapsed(now); });
+  if (wanted_.insert_or_assign({step, task}, Wanted{now, std::move(asker)}).second) report_now_();
 }
 
 void Troubles::Describe(Heartbeat& heartbeat) const {
@@ -61,8 +61,8 @@ void Troubles::Describe(Heartbeat& heartbeat) const {
     heartbeat.set_trouble(trouble_);
     heartbeat.set_trouble_seconds(spell_.last_at - spell_.first_at);
   }
-  for (const auto& [wanted, at] : wanted_at_) {
-    if (now - at > kWantLastsSeconds) continue;
+  for (const auto& [wanted, report] : wanted_) {
+    if (report.HasLapsed(now)) continue;
     nearjoin::Want& want = *heartbeat.add_wants();
     want.set_step(wanted.first);
     if (wanted.second) want.add_tasks(*wanted.second);

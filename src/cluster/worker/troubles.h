@@ -6,7 +6,9 @@
 #include <optional>
 
 #include "cluster/runtime.h"
+#include "cluster/scope.h"
 #include "cluster/task_id.h"
+#include "cluster/timeouts.h"
 
 namespace nearjoin {
 
@@ -30,8 +32,8 @@ class Troubles {
   bool NoteAbsence(const Error& error);
   void set_only_serves(bool only_serves) { fails_to_serve_ &= only_serves_ = only_serves; }
   // Reports that a task's product is lost or damaged. With no task, any product of the step may be. The
-  // report lapses unless the call is repeated.
-  void Want(uint32_t step, std::optional<uint32_t> task);
+  // report lapses unless the call is repeated, and ends with the `asker`, if there is one.
+  void Want(uint32_t step, std::optional<uint32_t> task, Life asker = nullptr);
 
   Spell spell() const { return spell_; }
   // The next error may continue the spell of an earlier revision.
@@ -40,6 +42,13 @@ class Troubles {
   void Describe(Heartbeat& heartbeat) const;
 
  private:
+  struct Wanted {
+    double at = 0;
+    Life asker;
+
+    bool HasLapsed(double now) const { return now - at > kWantLastsSeconds || (asker && !*asker); }
+  };
+
   void Record(const Error& error, std::optional<TaskId> task);
 
   Runtime& runtime_;
@@ -50,7 +59,7 @@ class Troubles {
   std::string logged_;
   Spell spell_;
   double absent_since_ = INFINITY;
-  std::map<std::pair<uint32_t, std::optional<uint32_t>>, double> wanted_at_;
+  std::map<std::pair<uint32_t, std::optional<uint32_t>>, Wanted> wanted_;
   bool only_serves_ = false;
   bool fails_to_serve_ = false;
 };

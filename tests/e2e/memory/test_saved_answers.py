@@ -1,13 +1,17 @@
 """What a join in passes keeps in the store."""
 
+import threading
+
 import defects
 import numpy as np
 import psutil
 import pyarrow.parquet as pq
 import pytest
-from harness import wait_until
+from harness import TIMEOUT_SECONDS, wait_until
+from minio import Minio
 from oracle import make_table, write_inputs
 from peaks import noise
+from s3_front import s3_front
 
 BLOCKS = 4
 
@@ -48,3 +52,26 @@ def test_a_block_needs_only_a_few_files(nearjoin, start_cluster, tmp_path, carri
     nearjoin.run(*join, "--out", tmp_path / "alone")
     got, wanted = (nearjoin.json("digest", tmp_path / out)["digest"] for out in ("out", "alone"))
     assert got == wanted
+
+
+def test_deletions_that_hang_hold_up_no_pass(nearjoin, tmp_path):
+    has_written = threading.Event()
+
+    def behaviour(exchange):
+        if exchange.command == "PUT" and exchange.path.partition("?")[0].endswith(".pq"):
+            has_written.set()
+        if exchange.command == "DELETE" and "/step-" in exchange.path:
+            has_written.wait()
+        return exchange.pass_on()
+
+    write_inputs(tmp_path, make_table(noise(100, 8, seed=1)), make_table(noise(4000, 8)))
+    tables = ["--queries", tmp_path / "queries.parquet", "--base", tmp_path / "base.parquet"]
+    with Minio(tmp_path / "minio") as minio, s3_front(minio, behaviour) as env:
+        try:
+            join = nearjoin.start(
+                "join", *tables, "--passes", 30, "--out", f"{minio.new_bucket()}/out", env=env
+            )
+            assert has_written.wait(60)
+        finally:
+            has_written.set()
+        assert join.wait(TIMEOUT_SECONDS) == 0
