@@ -77,6 +77,16 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"History 3", 0x8915969c},
       {"IcebergProposal 3", 0xcbc7057a},
       {"IndexManifest 7", 0x2faa1a3f},
+      {"Plan 10", 0xb4905597},
+      {"Progress 10", 0xda948800},
+      {"Leadership 10", 0x22357b93},
+      {"Outcome 5", 0x70307423},
+      {"Ending 5", 0xfc211ad3},
+      {"Verdict 3", 0xb9e9f569},
+      {"EndedJob 4", 0xcce63727},
+      {"History 4", 0x8915969c},
+      {"IcebergProposal 4", 0x70fb0649},
+      {"messages 10", 0x86ad6d37},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);
