@@ -9,12 +9,14 @@ Independent tests and the simulator gave these. None has had a fix tried.
 **Endings and records**
 
 - Of four identical local commands under kills, two with one `--job-id` were superseded.
-- A job whose files workers opened cannot commit if `--state` is restored to before its real plan, between its verdict and its commit. For a table it fails with "finds no plan". For a `.parquet` file it stays unknown. Running its opening again would mend both.
 - With `clean --retention 0s`, a job without a cluster that is just being accepted may fail for its marker, where a later one is cancelled.
+- The room that a commit reserves is released before its ending is written. Twice a committed job exited with 4 on a full disk, probably in that window.
+- By reading, the rehearsal on S3 fails a sound job if a policy denies multipart uploads on that very key alone.
+- `cancel` of a `.parquet` job with an outcome, no verdict and a damaged part exits with 4, and the job later commits.
+- By reading, a leader's record of an id's first try never expires, and `clean` keeps the markers of a `--state` that was made anew.
 
 **Checks**
 
-  The seed forces one copy, so each pass waits for one worker, whose computations take 7 to 15 s where a fast one's take 1 s. That fits the simulator's cap of eight times a worker's mean, which `KeepTilesFeasible` does not count. Nor does it count the loads.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
 
 **Clients and inputs**

@@ -11,7 +11,8 @@ last would not do: one random vector in four million has them, and a job has bil
 
 **A regression.** An independent test found that a padded pickle then passed, which 0.4.0 had refused by its head. Those heads are back, and the walk
 leaves out zeros and white space at the end. A whole frame or list now does in place of a remembered object, as after `pickletools.optimize`. Any bytes
-after the end would not do, since the first five bytes of a vector could then decide.
+after the end would not do, since the first five bytes of a vector could then decide. Five numbers do too, which a later test showed to be needed for
+optimized tuples and the oldest protocols.
 
 **Test.** `test_no_pickle_is_scored` and the one before it in `tests/e2e/inputs/test_vector_types.py`, and `tests/table/pickles_test.cc`.
 

@@ -1,6 +1,7 @@
 #include "table/file/pickles.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <array>
@@ -92,8 +93,11 @@ bool IsPickle(std::string_view bytes) {
   bytes = bytes.substr(0, bytes.find_last_not_of("\0 \r\n"sv) + 1);  // A cell may be padded.
   if (bytes.size() + (protocol > 1 ? 2 : 0) < kFewestBytes || !bytes.ends_with('.')) return false;
   bool is_telling = protocol > 1 && IsOneFrameOrList(bytes);
+  constexpr int kTellingNumbers = 5;  // Chance spells fewer in some of a billion vectors.
+  int numbers = 0;
   for (bytes.remove_suffix(1); !bytes.empty();) {
-    is_telling |= RemembersFirstObject(bytes);
+    numbers += absl::StrContains("FGIJKM", bytes[0]) ? 1 : 0;
+    is_telling |= RemembersFirstObject(bytes) || numbers >= kTellingNumbers;
     const auto* opcodes = std::ranges::find_if(kOpcodes, [&](const Opcodes& some) {
       return some.protocol <= protocol && some.codes.find(bytes[0]) != std::string_view::npos;
     });

@@ -507,3 +507,12 @@ def test_no_pickle_is_scored(nearjoin, tmp_path, protocol):
         table = pa.table({"id": [0], "vector": [pickle.dumps(held, protocol)]})
         join = [*write_inputs(tmp_path, table, table), *reading("int8"), "--use-dims", 4]
         assert "pickled" in nearjoin.run(*join, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("kind", [list, tuple])
+@pytest.mark.parametrize("protocol", range(4))
+def test_a_pickle_that_remembers_nothing_is_told_by_its_numbers(nearjoin, tmp_path, kind, protocol):
+    cell = pickletools.optimize(pickle.dumps(kind([0.5, 0.25, 0.125, 1.0, 2.0]), protocol))
+    rows = pa.table({"id": [7], "vector": [cell]})
+    join = write_inputs(tmp_path, rows, rows)
+    assert "pickle" in nearjoin.run(*join, "--vector-type", "int8", code=INPUT).stderr
