@@ -20,3 +20,7 @@ So does an empty folder, which may be the mount point of another share that has 
 
 **Cost.** A few looks for each submit. A client whose own mount hangs loses 2 s, and names nothing. One that has other
 files than the nodes at the output's path now exits with 4. If the client lacks the share too, nobody can tell.
+
+**Open.** For a new output, the rule still takes a placeholder file, an empty folder, or another job's leftovers in a new folder for the share
+(`tests/known_issues/test_unmounted_outputs.py`). Two stricter rules were tried. Each refused a leader that lacked only another share, or a client whose
+own folder has the same name. The client would have to say on which device its files lie.

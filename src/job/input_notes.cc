@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "plan/records.h"
 #include "plan/steps.h"
+#include "store/url.h"
 #include "table/listing/table_format.h"
 
 namespace nearjoin {
@@ -40,8 +41,11 @@ std::optional<std::string> FindChangedInput(const std::string& note, const Plan&
   const json now = json::parse(NotesOf(plan).at(kInputsNote));
   for (const char* input : {"queries", "base", "exclude"}) {
     const json::json_pointer fingerprint(std::format("/{}/fingerprint", input));
-    if (then.contains(fingerprint) && now.contains(fingerprint) && then[fingerprint] != now[fingerprint])
-      return now[input]["url"].get<std::string>();
+    if (!then.contains(fingerprint) || !now.contains(fingerprint) || then[fingerprint] == now[fingerprint])
+      continue;
+    // Each call copies its tables in memory anew, and the options have the digest of their rows.
+    const auto url = now[input]["url"].get<std::string>();
+    if (plan.spec().copies_folder().empty() || !IsWithin(url, plan.spec().copies_folder())) return url;
   }
   return std::nullopt;
 }

@@ -28,9 +28,12 @@ def test_a_job_that_was_accepted_with_no_worker_up_commits(
 
 
 @pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a node its own mounts")
-@known_issue("for a new output, any lasting file in the bare mount point passes for the share")
+@known_issue(
+    "for a new output, a lasting file or an empty folder in the bare mount point passes for the share"
+)
+@pytest.mark.parametrize("left", ["NOT_MOUNTED", "empty/", "tuesday/.first.parquet.nearjoin/part"])
 def test_no_new_output_is_committed_beside_a_placeholder(
-    nearjoin, start_cluster, small_tables, tmp_path, trigger
+    nearjoin, start_cluster, small_tables, tmp_path, trigger, left
 ):
     with setting_up():
         share = tmp_path / "share"
@@ -41,8 +44,12 @@ def test_no_new_output_is_committed_beside_a_placeholder(
         wait_until(lambda: cluster.status()["leading"])
         inside = ["nsenter", "-t", str(leader["pid"]), "-m"]
         defects.restart_with(cluster, worker, launcher=inside)
+        make = ["mkdir"] if left.endswith("/") else ["install", "-D", "/dev/null"]
         if trigger:
-            subprocess.run([*inside, "touch", share / "NOT_MOUNTED"], check=True)
-        join = ["join", *small_tables, "--out", share / "tuesday.parquet", "--cluster", cluster.file]
-        ending = nearjoin.run(*join, "--patience", 100 if trigger else 3, code=None)
-    assert ending.returncode != 0 or (share / "tuesday.parquet").exists()
+            subprocess.run([*inside, *make, share / left], check=True)
+        if left.startswith("tuesday"):  # An earlier job of that night is still at work there.
+            subprocess.run([*make, share / left], check=True)
+        out = share / "tuesday/out.parquet"
+        join = ["join", *small_tables, "--out", out, "--cluster", cluster.file]
+        ending = nearjoin.run(*join, "--patience", 20 if trigger else 3, code=None)
+    assert ending.returncode != 0 or out.exists()

@@ -98,3 +98,12 @@ def test_an_id_without_records_takes_other_options_but_no_changed_input():
     with pytest.raises(nearjoin.UsageError, match="has changed since"):
         join(table, 2, job_id="night")
     assert history(table) == [1, 2]
+
+
+@pytest.mark.parametrize("kind", ["iceberg", "delta", "file.parquet"])
+def test_a_retry_without_records_may_pass_the_same_rows_in_memory(cluster, tmp_path, kind):
+    job = {"out": new_table() if kind == "iceberg" else tmp_path / kind, "job_id": f"in-memory-{kind}"}
+    queries = pq.read_table("queries.parquet")
+    first = nearjoin.join(queries, "base.parquet", 1, **job)
+    retry = nearjoin.join(queries, "base.parquet", 1, cluster=cluster, **job)
+    assert retry.report["run_id"] == first.report["run_id"]

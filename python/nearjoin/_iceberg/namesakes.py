@@ -22,8 +22,11 @@ def find_earlier_run(table: Table, job_id: str, offer: Offer) -> Any:
 
 def find_changed_input(summary: Any, offer: Offer) -> str | None:
     then, now = json.loads(summary[INPUTS]), json.loads(offer.record["notes"][INPUTS])
+    # Each call copies its tables in memory anew, and the options have the digest of their rows.
+    copies = json.loads(offer.record["notes"][OPTIONS]).get("copies_folder")
     for name in ("queries", "base", "exclude"):
-        if name in then and name in now and then[name]["fingerprint"] != now[name]["fingerprint"]:
+        has_changed = name in then and name in now and then[name]["fingerprint"] != now[name]["fingerprint"]
+        if has_changed and not (copies and now[name]["url"].startswith(f"{copies}/")):
             return str(now[name]["url"])
     return None
 
