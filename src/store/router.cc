@@ -70,7 +70,7 @@ struct Route {
   }
 
   template <typename Method, typename... Arguments>
-  auto Call(Pick pick, const std::string& url, Method method, const Arguments&... arguments) const {
+  auto Call(Pick pick, const std::string& url, const Method& method, const Arguments&... arguments) const {
     Store& store = std::invoke(pick, schemes, url);
     return Holds(url) ? held->Call(method, arguments...) : std::invoke(method, store, arguments...);
   }
@@ -150,7 +150,7 @@ class RoutedUpload final : public Upload {
 class RoutingStore final : public Store {
   // The call gets copies of its arguments. The stores touch the caller's bytes only under HoldCaller.
   template <typename Method, typename... Arguments>
-  auto Call(Route::Pick pick, const std::string& url, Method method, const Arguments&... arguments) {
+  auto Call(Route::Pick pick, const std::string& url, const Method& method, const Arguments&... arguments) {
     return WithDeadline(url, [=, route = route_] { return route->Call(pick, url, method, arguments...); });
   }
   template <typename Method>
