@@ -49,8 +49,27 @@ stored a moment sooner.
 
 The tests are the last ones in `tests/e2e/outputs/test_retries.py`, and `test_switched_paths.py` as it was in 0.4.0.
 
+## What a second tester found
+
+| How it showed | Cause |
+|---|---|
+| After a switch, the retry of a superseded job replaced a later result | Any ending deleted the note |
+| So did a retry with another home | Only the home had a note |
+| So did any retry, if the link led to a folder or a table | Only a link to a file kept the note beyond acceptance |
+| A write to the file that the link had left superseded the job | Only a commit made it go on to the new file |
+
+One rule mends them: if the path passes any link, the note stays until the job has committed where readers look. If the
+output itself is a link, the note also lies beside it, hidden. A retry that ends under an earlier turn removes its own
+from there. The tests are in `tests/e2e/outputs/test_switched_links.py`.
+
+Links higher up get no note beside them, since they may be `/home` or `/data`. Nor is a job halted when its link is
+switched: that would leave an unfinished job at the old file, and the switch can still come just before the commit. Both
+gaps are in `tests/known_issues/test_switched_link.py`.
+
 ## The cost
 
+- A job with an id lists the folder of the link that is its output. If it does not commit, it leaves two empty files there,
+  which the first such job after a week deletes.
 - A cluster's draft lists one more folder, and reads the records' identity. Its client lists the output's log.
 - A command with an id creates and deletes an empty file in its home, and for a cluster one in `/dev/shm`.
 - A command without an id starts over if another job for the same rows was accepted after its interrupted one.

@@ -30,3 +30,7 @@ deleting it. `PinOutput` refuses the table meanwhile, at the cost of one more re
 
 `test_no_job_comes_between_any_two_files_of_a_restore` tries a job, a cluster's job and `clean` after each file, on a disk
 and on MinIO. The restore by renaming needs no mark, since `mv -T` fails if a job has made the table anew.
+
+**A third test** retried an accepted job under the mark. Its plan was read before anything looked for that, so it missed its
+files and failed for good. A retry without a cluster now looks first, with one more request
+(`tests/e2e/outputs/test_retry_during_a_restore.py`). A job that was not stopped, against the manual, can still fail.

@@ -119,11 +119,16 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& cons
   return client.Cancel(job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
-// A command that must wait for its output keeps its place.
-void ResolveOutput(JobSettings& settings, WaitingCommand& command) {
+// A command that must wait for its output keeps its place. Tells whether the path passes a link.
+bool ResolveOutput(JobSettings& settings, WaitingCommand& command) {
   StorePatience patience(settings);
-  while (const auto fault = FaultOf([&] { settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec); },
-                                    /*gives_up=*/true)) {
+  const std::string out = settings.spec.out();
+  bool is_linked = false;
+  const auto resolve = [&] {
+    is_linked = EndOfLinks(out) != out;
+    settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec);
+  };
+  while (const auto fault = FaultOf(resolve, /*gives_up=*/true)) {
     if (fault->kind() != ErrorKind::kUnavailable) {
       command.NoteRefusal();
       throw Error(*fault);
@@ -133,6 +138,7 @@ void ResolveOutput(JobSettings& settings, WaitingCommand& command) {
     patience(status);
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
+  return is_linked;
 }
 
 // Empty if it was interrupted, which it has reported.
@@ -165,17 +171,20 @@ std::optional<JobStatus> RunOnce(const JobSettings& settings, WaitingCommand& co
 }
 
 // Readers go by the link. If that has been switched, the job also writes the file to which it leads now.
+// Its note stays until it has committed where they look.
 void RunInProcess(const JobSettings& asked, Console& console) {
   const std::string& out = asked.spec.out();
+  const int64_t began_us = absl::ToUnixMicros(absl::Now());
   for (WaitingCommand command(asked.job_id, asked.spec);; command.BeginAgain()) {
     JobSettings settings = asked;
-    ResolveOutput(settings, command);
-    const bool is_linked = settings.spec.out() != out;
+    const bool is_linked = ResolveOutput(settings, command);
     auto ending = RunOnce(settings, command, is_linked, console);
     if (!ending) return;
-    if (ending->state() == JobStatus::COMMITTED && is_linked && !IsSamePlace(out, settings.spec.out()))
-      continue;
-    command.NoteAcceptance();
+    const bool has_committed = ending->state() == JobStatus::COMMITTED;
+    const bool has_rows = has_committed || ending->state() == JobStatus::SUPERSEDED;
+    if (has_rows && is_linked && !IsSamePlace(out, settings.spec.out())) continue;
+    if (has_committed) command.NoteAcceptance();
+    if (ending->submitted_us() < began_us) command.NoteEarlierTurn();
     ending->set_out(out);
     return ReportOutcome(*ending, console);
   }

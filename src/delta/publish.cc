@@ -326,12 +326,16 @@ bool IsKnownAsFile(Store& store, const std::string& url) {
 
 }  // namespace
 
-PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
-  // Before the log is read, which is whole once the mark has gone.
+void RequireNoRestore(Store& store, const std::string& url) {
   if (const std::string mark = std::format("{}/{}", url, kRestoreMark); store.Stat(mark)) {
     throw Error(ErrorKind::kUsage, std::format("{} is being restored", url),
                 std::format("finish the restore, whose last step deletes {}", mark));
   }
+}
+
+PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
+  // Before the log is read, which is whole once the mark has gone.
+  RequireNoRestore(store, url);
   return Parsing(url, [&] {
     auto state = Replay(store, url, Detail::kMetadata, {}, pool);
     if (!state) {

@@ -136,4 +136,7 @@ class Publisher {
   bool wants_checkpoint_ = false;
 };
 
+// Throws kUsage while the table has the mark of a restore.
+void RequireNoRestore(Store& store, const std::string& url);
+
 }  // namespace nearjoin::delta

@@ -7,6 +7,7 @@
 #include <format>
 
 #include "base/error.h"
+#include "delta/publish.h"
 #include "job/commit.h"
 #include "job/input_notes.h"
 #include "job/input_paths.h"
@@ -402,6 +403,7 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
       RequireSameJob(earlier->plan, plan.spec());
       if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
+      if (!plan.spec().single_file()) delta::RequireNoRestore(*held, plan.spec().out());
       RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
       return earlier;
     }

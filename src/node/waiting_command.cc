@@ -23,6 +23,7 @@
 #include "plan/folders.h"
 #include "store/access.h"
 #include "store/posix_files.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -31,6 +32,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStem = "nearjoin-waiting-";
 constexpr const char* kSharedFolder = "/dev/shm";
+constexpr const char* kHidden = ".";
 constexpr size_t kSignatureBytes = 16;
 constexpr std::chrono::weeks kLifeOfANote{1};
 constexpr std::chrono::seconds kPatienceWithAFolder{5};
@@ -99,26 +101,31 @@ struct Notes {
   std::map<std::string, int64_t> ages_us;  // Of the others, by name.
 };
 
-Notes LeaveAndRead(const fs::path& folder, const std::vector<std::string>& names, bool trusts_all) {
+Notes LeaveAndRead(const fs::path& folder, const std::string& prefix, const std::vector<std::string>& names,
+                   bool is_signed) {
   Notes notes;
   std::error_code error;
   fs::create_directories(folder, error);
+  const bool is_public = folder == kSharedFolder ||
+                         (fs::status(folder, error).permissions() & fs::perms::sticky_bit) != fs::perms::none;
   for (const std::string& name : names) {
-    if (posix::Descriptor(folder / name, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR).is_open())
-      notes.own.push_back(folder / name);
+    const fs::path note = folder / (prefix + name);
+    if (posix::Descriptor(note, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR).is_open()) notes.own.push_back(note);
   }
   // By the clock that has stamped the others.
   const auto now = fs::last_write_time(notes.own.empty() ? fs::path() : notes.own.front(), error);
   const bool has_clock = !error;
   for (fs::directory_iterator note(folder, error), end; !error && note != end; note.increment(error)) {
-    const std::string name = note->path().filename();
+    std::string name = note->path().filename();
+    if (!name.starts_with(prefix)) continue;
+    name.erase(0, prefix.size());
     if (!name.starts_with(kStem) || std::ranges::count(names, name) > 0) continue;
     std::error_code gone;
     const auto written = note->last_write_time(gone);
     const auto age = has_clock && !gone ? now - written : fs::file_time_type::duration();
     if (age > kLifeOfANote) {
       unlink(note->path().c_str());
-    } else if (trusts_all || !IsOfAnotherUser(note->path())) {
+    } else if (is_signed || !is_public || !IsOfAnotherUser(note->path())) {
       notes.ages_us[name] = age / std::chrono::microseconds(1);
     }
   }
@@ -134,7 +141,12 @@ WaitingCommand::WaitingCommand(const std::string& job_id, const JobSpec& spec, c
   names_of_job_ = NamesOfJob(job_id, spec);
   const bool has_home = VisitFolder(WaitingCommandsFolder(), "", /*leaves_note=*/true);
   VisitFolder(kSharedFolder, key, /*leaves_note=*/!key.empty() || !has_home);
-  if (key.empty()) return;
+  if (key.empty()) {
+    bool is_link = false;
+    FaultOf([&] { is_link = IsLink(spec.out()); }, /*gives_up=*/true);
+    if (is_link) VisitFolder(fs::path(spec.out()).parent_path(), key, /*leaves_note=*/true, kHidden);
+    return;
+  }
   std::ifstream sockets("/proc/net/unix");
   for (std::string word; sockets >> word;) Follow(word.substr(1), key, 0);  // It begins with '@'.
   for (const std::string& name : SignedNames(key, std::format("{}-{}", began_us_, clock_)))
@@ -161,12 +173,18 @@ void WaitingCommand::NoteAcceptance() {
 
 void WaitingCommand::NoteRefusal() { Remove(std::exchange(own_notes_, {})); }
 
-bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note) {
+void WaitingCommand::NoteEarlierTurn() {
+  std::erase_if(own_notes_,
+                [](const fs::path& note) { return !note.filename().string().starts_with(kHidden); });
+  Remove(std::exchange(own_notes_, {}));
+}
+
+bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note,
+                                 const std::string& prefix) {
   const auto names =
       leaves_note ? SignedNames(key, std::format("{}-{}", began_us_, clock_)) : std::vector<std::string>();
-  const bool trusts_all = !key.empty() || folder != kSharedFolder;
   const Notes notes =
-      UnlessItHangs([=] { return LeaveAndRead(folder, names, trusts_all); }).value_or(Notes());
+      UnlessItHangs([=] { return LeaveAndRead(folder, prefix, names, !key.empty()); }).value_or(Notes());
   std::ranges::copy(notes.own, std::back_inserter(own_notes_));
   std::set<std::string> times;
   for (const auto& [name, age_us] : notes.ages_us) {
@@ -174,7 +192,7 @@ bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key,
   }
   // A command's notes under the job's other names go with the one that was found.
   for (const std::string& name : notes.ages_us | std::views::keys) {
-    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / name);
+    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / (prefix + name));
   }
   return !notes.own.empty();
 }

@@ -2,6 +2,8 @@
 // leader may have heard that command, so it leaves its time in the name of a note. The one in its home
 // reaches containers that share that, and the one in shared memory all users of the machine. They stay until
 // the job is accepted, or for a week. While it lives, an abstract socket reaches its network namespace too.
+// Without a cluster, an output that is a link has a hidden one beside it, which reaches all who use that
+// link.
 #pragma once
 
 #include <cstdint>
@@ -36,10 +38,13 @@ class WaitingCommand {
   void NoteAcceptance();
   // It takes no place, but an earlier command keeps its own.
   void NoteRefusal();
+  // The job's turn is an earlier command's, so this one leaves nothing in the link's folder.
+  void NoteEarlierTurn();
 
  private:
   // False if its own note could not be left.
-  bool VisitFolder(const std::filesystem::path& folder, const std::string& key, bool leaves_note);
+  bool VisitFolder(const std::filesystem::path& folder, const std::string& key, bool leaves_note,
+                   const std::string& prefix = "");
   // One for each name of the job.
   std::vector<std::string> SignedNames(const std::string& key, const std::string& time) const;
   // Whether that is a name for this job. `age_us` counts if its time is by another clock.
