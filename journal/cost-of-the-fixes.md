@@ -42,3 +42,23 @@ Commit `fb535b0`, in the same way. Every result passed `verify --sample 20`, and
 |---|---|---|---|
 | EXACT | (16.2), 15.0, 15.6, 15.4 | (15.0), 15.6, 15.9, 15.7 | 1.02 |
 | APPROX | (3.19), 2.86, 3.04, 3.06 | (3.25), 3.41, 3.29, 3.36 | 1.10 |
+
+## After the fixes to endings, inputs and the quarter
+
+Commit `c512e23c` against `8bcabce4`, alternately, on an idle AMD EPYC with 32 cores. Joins have 16 threads and k = 20. The clustered tables are
+300k x 4M x 128, and the text-like ones 300k x 1.5M x 256. The rows were not compared, and no real embeddings were timed.
+
+| Job | `8bcabce4`, seconds | Now | Ratio of the medians |
+|---|---|---|---|
+| EXACT, clusters | 7.7, 7.1, 7.4 | 6.9, 7.2, 6.9 | 0.93 |
+| The same in 8 passes | 11.6, 11.6, 10.5 | 11.3, 10.7, 11.5 | 0.97 |
+| APPROX, clusters | 1.98, 2.07, 2.06 | 2.13, 1.87, 2.02 | 0.98 |
+| The same with a quarter forced | 5.3, 5.2, 5.0 | 8.5, 8.5, 9.0 | **1.63** |
+| APPROX, text, to a `.parquet` file | 2.47, 2.61, 2.38 | 2.42, 2.32, 2.43 | 0.98 |
+| APPROX, text, on 8 local workers of 2 threads | 4.01, 3.91, 4.03 | 3.96, 4.14, 4.00 | 1.00 |
+| 20 tiny named jobs to a table | 2.13, 2.07, 2.00 | 2.19, 2.12, 2.22 | 1.06 |
+| The same to a file | 2.05, 2.16, 2.02 | 2.13, 2.18, 2.34 | 1.06 |
+| `verify` of the exact join | 0.77, 0.76, 0.75 | 1.37, 1.35, 1.30 | **1.79** |
+
+The quarter pays for four times the held-out queries, which a job of over four million queries had already. Where the samples are about equal, at a recall
+of 0.99 and 100k queries, it took 5.8 s against 6.0 (one run each).

@@ -17,6 +17,9 @@ Independent tests and the simulator gave these. None has had a fix tried.
 
 **Checks**
 
+- `WasForgotten` in `tests/sim/command_auditor.cc` excuses any deletion of a plan by another process, without asking whether that had the right.
+- The worlds of `--retries` never lose a share under a new output whose folder has other files. Twins begin at least 10 µs apart, though two runs can get one turn.
+- The graceful stop of the simulated text job does not count parked tiles, which travel as `to_park`.
 - In one of eleven recorded runs under faults at `ca38a98c`, a status page lacked an ended job about 3 s after a takeover.
 
 **Clients and inputs**

@@ -133,10 +133,10 @@ def test_an_id_takes_other_options_only_once_its_records_are_gone(
     assert [nearjoin.json(*job, job_id)["version"] for job_id in ("first", "second")] == [0, 1]
     wait_until(lambda: not list((state / "queue").iterdir()))
     assert nearjoin.json("clean", "--state", state, "--retention", "0s", "--delete")["files"] == []
-    assert nearjoin.json(*job, "first")["version"] == 0
-    assert "other options" in nearjoin.run(*job, "first", "-k", 1, code=USAGE).stderr
-    shutil.rmtree(state / "jobs/first")
-    assert nearjoin.json(*job, "first")["version"] == 0
+    for _ in range(2):  # The second retry finds the id in the output, and the cluster then holds it again.
+        assert nearjoin.json(*job, "first")["version"] == 0
+        assert "other options" in nearjoin.run(*job, "first", "-k", 1, code=USAGE).stderr
+        shutil.rmtree(state / "jobs/first")
     assert nearjoin.json(*job, "first", "-k", 1)["version"] == 2
     assert [job["version"] for job in cluster.status()["jobs"]] == [1, 2]
 
