@@ -44,7 +44,7 @@ std::optional<std::string> FindChangedInput(const std::string& note, const Plan&
     if (!then.contains(fingerprint) || !now.contains(fingerprint) || then[fingerprint] == now[fingerprint])
       continue;
     // Each call copies its tables in memory anew, and the options have the digest of their rows.
-    const auto url = now[input]["url"].get<std::string>();
+    auto url = now[input]["url"].get<std::string>();
     if (plan.spec().copies_folder().empty() || !IsWithin(url, plan.spec().copies_folder())) return url;
   }
   return std::nullopt;
