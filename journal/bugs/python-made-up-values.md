@@ -22,4 +22,7 @@ of every type, and no stand-in for a missing row changes what the others mean.
 the same path as before.
 
 **A second test** found that pandas' NaN for a missing packed vector was then refused, and that any list of text in a frame switched the check off.
-A third found an unread list refused beside packed vectors. All are mended, with the last three tests of `tests/python/test_frames.py`.
+Both are mended (`tests/python/test_frames.py`).
+
+**Open.** An unread list of mixed types is refused beside packed vectors, unless their column is named. Skipping the check beside any column of bytes was
+tried and undone: an id of bytes then let bit patterns be scored as numbers.

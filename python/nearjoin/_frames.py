@@ -91,8 +91,6 @@ def require_bare_vectors(frame: Any, schema: pa.Schema, vector_column: str, vect
                 fields.append(flat)
     named = [field for field in fields if field.name.lower() == wanted]
     lists = [(field, _element_of(field.type)) for field in named or fields if _is_list(field.type)]
-    if vector_type and not named and any(_is_bytes(field.type) for field in fields if field.name != "id"):
-        return  # The program then takes the bytes, or asks which column is meant.
     floats = [each for each in lists if pa.types.is_floating(each[1])]
     for field, element in floats or [each for each in lists if pa.types.is_integer(each[1])]:
         # A bare float in place of a vector is pandas' NaN, which has become a null.
@@ -102,10 +100,6 @@ def require_bare_vectors(frame: Any, schema: pa.Schema, vector_column: str, vect
 
 def _element_of(kind: pa.DataType) -> pa.DataType:
     return _element_of(kind.value_type) if _is_list(kind) else kind
-
-
-def _is_bytes(kind: pa.DataType) -> bool:
-    return bool(pa.types.is_binary(kind) or pa.types.is_large_binary(kind))
 
 
 def _is_list(kind: pa.DataType) -> bool:

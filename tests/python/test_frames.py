@@ -181,6 +181,14 @@ def test_a_missing_packed_vector_may_be_pandas_nan():
     assert found.to_arrow()["base_id"].to_pylist() == [0, 2]
 
 
+def test_an_id_of_bytes_hides_no_mix_of_bit_patterns_and_floats():
+    rows = [np.array([0.5, 2], np.float32), np.array([16256, 16384], np.uint16)]
+    base = pd.DataFrame({"key": [b"a" * 16, b"b" * 16], "emb": rows})
+    with pytest.raises(nearjoin.InputError, match="rows of integers beside rows of floats"):
+        nearjoin.join([[1.0, 2.0]], base, vector_type="bfloat16", base_id_column="key")
+
+
+@pytest.mark.xfail(strict=True, raises=nearjoin.InputError, reason="any list is checked if none is named")
 def test_lists_beside_packed_vectors_may_mix_their_types():
     base = pd.DataFrame({"id": [0, 1], "emb": [b"\x01", b"\x03"], "tokens": [np.array([7], np.int32), [9]]})
     found = nearjoin.join(np.array([[3]], np.uint8), base, vector_type="bits", metric="hamming")
