@@ -142,6 +142,7 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 - [A waiting job without its client was lost in an outage of the store](waiting-job-was-lost-in-an-outage.md)
 - [An earlier job replaced a later one](earlier-job-replaced-a-later.md)
 - [An output forgot an id, or made up what it had forgotten](outputs-forgot-their-ids.md)
+- [An Iceberg table forgot an id with its snapshot](iceberg-forgot-an-id-with-its-snapshot.md)
 - [Ctrl-C does not cancel a job on a cluster with no worker](ctrl-c-with-no-worker.md)
 - [Ctrl-C waited for ever for a job that it had halted](ctrl-c-waited-for-a-halted-job.md)
 - [Jobs that waited for workers ignored `--priority`](waiting-jobs-ignored-their-priority.md)

@@ -15,6 +15,6 @@ the earlier job's client need not have lived to see its commit. Such a job is `c
 **Cost.** One more write for each commit, and one empty file that stays. Jobs that 0.4.0 replaced have none.
 
 **A second test** still heard `CancelledError` if the data path had changed between the two jobs. The file is in the later
-job's folder, so a retry now looks in all of the table's folders. It stays open after a rename: the file's name has a hash
-of the table's name, to tell two registrations apart, and a renamed table looks like a second one.
+job's folder, so a retry now looks in all of the table's folders. That did not cover a rename: the file's name has a hash
+of the table's name, to tell two registrations apart. [A property](iceberg-forgot-an-id-with-its-snapshot.md) does.
 `test_a_job_whose_snapshot_has_expired_stays_committed_after_a_change` shows both.

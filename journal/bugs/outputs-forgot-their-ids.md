@@ -17,7 +17,7 @@
 **Siblings,** found by an independent test of this fix. A table forgot an id with a threshold of -0.0, which its log stores as 0: both
 sides now pass through that JSON. An Iceberg table was not asked at all. Only Python reaches its catalog, so such a retry does its work
 again, and Python then finds the snapshot with that id and those options, and commits nothing. That also settles a race of two clusters.
-An expired snapshot no longer tells. Tests: `test_a_threshold_of_negative_zero_is_remembered` and `test_iceberg_retries.py`.
+[A property](iceberg-forgot-an-id-with-its-snapshot.md) now outlasts the snapshot. Tests: `test_a_threshold_of_negative_zero_is_remembered` and `test_iceberg_retries.py`.
 
 **A regression** of the check on changed inputs refused Python's retry with the same frame, since each call copies it anew. Copies are no longer compared
 (`test_a_retry_without_records_may_pass_the_same_rows_in_memory`).

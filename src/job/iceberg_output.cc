@@ -71,7 +71,6 @@ class IcebergOutput : public Output {
       *proposal.mutable_parts() = outcome.parts();
       proposal.set_columns(table::SchemaToBytes(ResultSchema(plan_)->fields()));
       for (const auto& [name, note] : NotesOf(plan_)) (*proposal.mutable_notes())[name] = note;
-      (*proposal.mutable_notes())["nearjoinOptionsDigest"] = DigestOfNote(proposal.notes().at(kOptionsNote));
       if (const Report& report = outcome.status().report(); report.has_empty_input())
         *proposal.mutable_refusal_to_replace() = ToFailure(EmptyInputError(plan_, report));
     }

@@ -649,12 +649,7 @@ def test_a_job_id_commits_once_whatever_the_data_path_becomes():
     assert history(table) == [1, 2, 3, 4]
 
 
-RENAMED = pytest.mark.xfail(
-    strict=True, raises=nearjoin.CancelledError, reason="a new name passes for another registration"
-)
-
-
-@pytest.mark.parametrize("change", ["data path", pytest.param("name", marks=RENAMED)])
+@pytest.mark.parametrize("change", ["data path", "name"])
 def test_a_job_whose_snapshot_has_expired_stays_committed_after_a_change(change):
     expired = join(table := new_table(), 1, job_id="night").version
     if change == "data path":

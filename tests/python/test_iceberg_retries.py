@@ -17,6 +17,7 @@ from test_iceberg_output import (
 )
 
 import nearjoin
+from nearjoin._iceberg.namesakes import INPUTS, OPTIONS
 from nearjoin._iceberg.offers import Offers
 
 
@@ -107,3 +108,66 @@ def test_a_retry_without_records_may_pass_the_same_rows_in_memory(cluster, tmp_p
     first = nearjoin.join(queries, "base.parquet", 1, **job)
     retry = nearjoin.join(queries, "base.parquet", 1, cluster=cluster, **job)
     assert retry.report["run_id"] == first.report["run_id"]
+
+
+def expire(table, result):
+    table.refresh().maintenance.expire_snapshots().by_id(result.version).commit()
+
+
+def test_a_retry_without_records_or_a_snapshot_replaces_no_later_result():
+    table = new_table()
+    monday = join(table, 1, job_id="a-monday")
+    join(table, 2)
+    lose_records()
+    expire(table, monday)
+    for _ in range(2):
+        retry = join(table, 1, job_id="a-monday")
+        assert (retry.report["run_id"], retry.version) == (monday.report["run_id"], None)
+    join(table, 1, job_id="a")
+    assert history(table) == [2, 1]
+
+
+def test_such_an_id_takes_other_options_but_no_changed_input():
+    table = new_table()
+    first = join(table, 1, job_id="night")
+    lose_records()
+    join(table, 3)
+    expire(table, first)
+    second = join(table, 2, job_id="night")
+    join(table, 4)
+    expire(table, second)
+    assert history(table) == [3, 4]
+    lose_records()
+    pq.write_table(pq.read_table("base.parquet").slice(1), "base.parquet")
+    with pytest.raises(nearjoin.UsageError, match=r"base\.parquet has changed since"):
+        join(table, 2, job_id="night")
+
+
+def test_a_table_with_the_properties_of_another_knows_none_of_its_ids():
+    join(table := new_table(), 1, job_id="night")
+    table.catalog.drop_table(table.name())
+    join(successor := new_table(properties=table.properties), 1, job_id="night")
+    assert history(successor) == [1]
+
+
+@pytest.mark.parametrize("retry", ["the same", "after an expiry", "with other rows"])
+def test_a_job_that_0_4_0_committed_from_memory_is_known(monkeypatch, retry):
+    def read_as_0_4_0(*arguments, read=Offers.read):
+        if found := read(*arguments):
+            found.record["notes"] = {name: found.record["notes"][name] for name in (INPUTS, OPTIONS)}
+        return found
+
+    table, queries = new_table(), pq.read_table("queries.parquet")
+    with monkeypatch.context() as patch:
+        patch.setattr(Offers, "read", read_as_0_4_0)
+        first = nearjoin.join(queries, "base.parquet", 1, out=table, job_id="night")
+    noted = [name for name in table.properties if name.startswith("nearjoin.run.")]
+    table.transaction().remove_properties(*noted).commit_transaction()
+    join(table, 2)
+    lose_records()
+    if retry == "after an expiry":
+        expire(table, first)
+    if retry == "with other rows":
+        queries = queries.take(list(reversed(range(len(queries)))))
+    nearjoin.join(queries, "base.parquet", 1, out=table, job_id="night", base_id_column="id")
+    assert history(table)[-1] == (1 if retry == "with other rows" else 2)

@@ -42,6 +42,7 @@ from pyiceberg.typedef import Record
 from nearjoin._errors import InputError
 from nearjoin._iceberg.fitting import find_partition, live_manifests, require_result_table, schema_with
 from nearjoin._iceberg.folders import noting_folder
+from nearjoin._iceberg.namesakes import noting_runs
 from nearjoin._iceberg.offers import RUN_NOTE, Offer, turn_property
 from nearjoin._iceberg.syncing import sync, sync_metadata_of
 from nearjoin._iceberg.units import changed_units
@@ -58,7 +59,7 @@ class Replacement:
         self._new_schema = schema_with(table, offer.columns)
         self._schema = table.schema() if self._new_schema is None else self._new_schema
         self._properties = changed_units(table, offer) | {turn_property(label): str(offer.turn)}
-        self._properties |= noting_folder(table, folder)
+        self._properties |= noting_folder(table, folder) | noting_runs(table, offer)
         self._parent = table.current_snapshot()
         self._parent_id = self._parent.snapshot_id if self._parent else None
         self._id = table.metadata.new_snapshot_id()

@@ -17,8 +17,8 @@ from nearjoin._errors import CancelledError, Error, InputError, UnavailableError
 from nearjoin._faults import is_passing
 from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
 from nearjoin._iceberg.folders import current_folder, earlier_folders, folder_at
-from nearjoin._iceberg.namesakes import find_changed_input, find_earlier_run
-from nearjoin._iceberg.offers import RUN_NOTE, Offers, Turn, last_turn, snapshot_of
+from nearjoin._iceberg.namesakes import find_changed_input, find_earlier_run, has_noted
+from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
 from nearjoin._iceberg.places import metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
 from nearjoin._iceberg.settings import encryption_of
@@ -124,7 +124,8 @@ class IcebergOutput:
             report = report | {"state": "committed", "version": snapshot.snapshot_id}
             return report, _parts_of(table, snapshot, offers, report)
         turn, last = Turn(report["submitted_us"], report["run_id"]), last_turn(table, label)
-        if last and (last.run == turn.run or (turn < last and _remembers(table, offers, turn.run))):
+        is_replaced = last and turn < last and _remembers(table, offers, turn.run)
+        if has_noted(table, turn.run) or is_replaced or (last and last.run == turn.run):
             report = report | {"state": "committed", "version": None}
             return report, Expired(report)
         offer = offers.read(turn.run)
@@ -140,7 +141,7 @@ class IcebergOutput:
             LOGGER.warning(
                 "job %s has written %s before, so nothing is written", report["job_id"], name_of(table)
             )
-            return self._step(report | {"run_id": earlier[RUN_NOTE]}, tries)
+            return self._step(report | {"run_id": earlier.run}, tries)
         if last and turn < last:
             _tidy(offers)
             raise CancelledError(
