@@ -18,15 +18,16 @@ Yield AddCounts(const RunningTask& task) {
 }
 
 // Queries that will go to scratch are still read during the training, if both surely fit in memory. That
-// keeps the store busy.
+// keeps the store busy. A third of an elevator's memory is for stripes and blocks, which come after both.
 bool QueriesCanAwaitLists(const Plan& plan) {
   const Snapshot& queries = plan.queries();
   const uint32_t workers = plan.layout().fewest_workers();
   const uint64_t bytes =
       RowsToRead(queries) * queries.dims() * (queries.is_double() ? sizeof(double) : sizeof(float)) +
       queries.attribute_bytes();
-  return bytes / workers <= plan.worker_bytes() / 8 &&
-         BytesToTrain(plan, workers, plan.fleet().threads()) <= plan.worker_bytes() / 2;
+  const uint64_t training = BytesToTrain(plan, workers, plan.fleet().threads());
+  if (plan.layout().has_elevator() && bytes / workers + training <= plan.worker_bytes() / 3) return true;
+  return bytes / workers <= plan.worker_bytes() / 8 && training <= plan.worker_bytes() / 2;
 }
 
 }  // namespace
