@@ -1,11 +1,14 @@
 #include "join/many_matches.h"
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <utility>
 
 #include "base/choices.h"
 #include "base/count_up.h"
+#include "ivf/router.h"
+#include "join/block.h"
 #include "join/crowding.h"
 #include "join/span.h"
 #include "plan/spec.h"
@@ -43,6 +46,17 @@ uint32_t SpanRowsIn(const Plan& plan, Step::Kind kind) {
   const uint32_t rows = plan.layout().span_rows();
   if (kind != Step::ANSWER_SAMPLE || plan.layout().usual_matches() == 0) return rows;
   return std::clamp<uint64_t>(plan.bounds().span_candidates() / NeighboursIn(plan, kind), 1, rows);
+}
+
+uint32_t SpanRowsWithProbes(const Plan& plan, Step::Kind kind, std::optional<double> rule_probes) {
+  const double probes = [&]() -> double {
+    // A span whose queries probe still more is cut short.
+    if (rule_probes) return 1.1 * *rule_probes;
+    // A query that meets every row of a large key probes each of that key's lists.
+    if (!plan.approx().large_keys().empty()) return plan.approx().lists();
+    return kind == Step::ANSWER_SAMPLE ? ivf::kMostSurrounding * plan.approx().lists() : 0;
+  }();
+  return std::min<double>(SpanRowsIn(plan, kind), std::ceil(MostProbes(plan) / std::max(1.0, probes)));
 }
 
 Scored FindMatches(const Plan& plan, Step::Kind kind, const TileInput& tile,

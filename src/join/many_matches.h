@@ -15,6 +15,8 @@ uint32_t NeighboursIn(const Plan& plan, Step::Kind kind);
 uint32_t PlannedNeighbours(const Plan& plan);
 // The most queries that the step searches together. Those of a sample are too few to be crowded.
 uint32_t SpanRowsIn(const Plan& plan, Step::Kind kind);
+// Those of them whose probes fit too. `rule_probes` is the mean of the rule for probing, once there is one.
+uint32_t SpanRowsWithProbes(const Plan& plan, Step::Kind kind, std::optional<double> rule_probes = {});
 
 // Gives each of the tile's queries its NeighboursIn the step. It may stop early if they are crowded.
 // `best` finds the best k of some of them.

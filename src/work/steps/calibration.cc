@@ -3,6 +3,8 @@
 // A rule from a quarter is checked on the whole base, which only the commit waits for. A task that ends with
 // no rule may ask for an amendment: the whole base, a larger sample, or an exact plan. Its receipt then never
 // counts, and the job begins again with a revision. Amendments only go forward, so that ends.
+#include <cmath>
+
 #include "base/choices.h"
 #include "join/many_matches.h"
 #include "join/query_sample.h"
@@ -24,6 +26,16 @@ constexpr uint64_t kBlocksOfLargeSample = 8;
 constexpr uint64_t kQueriesToRevise = 500'000;
 constexpr uint64_t kQueriesToReviseMisfit = 30'000;
 
+// A block's spans go one after another, and each takes a sweep of every elevator. Open blocks share one.
+uint64_t BlocksForOneSweep(const Plan& plan, uint64_t queries) {
+  const Layout& layout = plan.layout();
+  if (!layout.has_elevator()) return 0;
+  // A block's size is a matter of chance.
+  const double span = SpanRowsWithProbes(plan, Step::ANSWER_SAMPLE);
+  const auto rows = static_cast<uint64_t>(std::max(1.0, span - 3 * std::sqrt(span)));
+  return std::min(DivideUp(queries, rows), uint64_t{layout.fewest_workers()} * layout.blocks_per_worker());
+}
+
 void AddAnswersOnStripes(Plan& plan) {
   if (plan.heritage().has_calibration()) return void(AddBroadcast(plan, Step::CALIBRATE));
   const Layout& layout = plan.layout();
@@ -33,7 +45,8 @@ void AddAnswersOnStripes(Plan& plan) {
                          std::max({kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows,
                                    plan.amendment().sampled_queries() / kBlocksOfLargeSample}));
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
-  const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
+  const uint64_t blocks =
+      std::max({DivideUp(queries, rows), std::min(owners, queries / 64), BlocksForOneSweep(plan, queries)});
   AddSweep(plan, Step::ANSWER_SAMPLE, blocks,
            {FindStep(plan, Step::READ_QUERIES), FindStep(plan, Step::ROUTE_EXCLUSIONS), LastBroadcast(plan)});
   // On their workers, the answers would be of use only while all of those lived.
