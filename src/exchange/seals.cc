@@ -1,17 +1,15 @@
-// A batch is sealed as an Arrow stream. On the wire, the floats of its first column may come before that, in
-// packed segments. Each segment has its own checksum, so that it is summed while it is in the cache. The
-// stream then has vectors of no length, and is followed by the segments' table, a footer, and their seal.
-#include <arrow/io/memory.h>
-#include <arrow/ipc/api.h>
-
+// A batch is sealed as an Arrow stream, and for the wire as WireRows. The floats of its first column may come
+// before those, in packed segments. Each segment has its own checksum, so that it is summed while it is in
+// the cache. The rows are followed by the segments' table, a footer, and their seal.
 #include <cstring>
 
-#include "base/arrow_status.h"
 #include "base/checksum.h"
+#include "base/error.h"
+#include "exchange/arrow_stream.h"
 #include "exchange/batches.h"
-#include "exchange/narrow_columns.h"
 #include "exchange/packed_floats.h"
 #include "exchange/plain_rows.h"
+#include "exchange/wire_rows.h"
 #include "table/file/file_bytes.h"
 
 namespace nearjoin {
@@ -27,9 +25,9 @@ struct Segment {
 };
 
 struct Footer {
-  uint64_t stream_offset = 0;
-  uint32_t dims = 0;
-  uint32_t segments = 0;  // A plain stream ends in four zero bytes, so it has none.
+  uint64_t rows_offset = 0;
+  uint32_t segments = 0;
+  uint32_t is_for_wire = 1;  // An Arrow stream has zeros here.
 };
 
 void RequireIntact(bool is_intact) {
@@ -51,45 +49,6 @@ T TakeLast(std::string_view& bytes) {
   return value;
 }
 
-class StringStream final : public arrow::io::OutputStream {
- public:
-  explicit StringStream(std::string& out) : out_(out), start_(std::ssize(out)) {}
-
-  using arrow::io::OutputStream::Write;
-  arrow::Status Write(const void* data, int64_t size) override {
-    out_.append(static_cast<const char*>(data), size);
-    return arrow::Status::OK();
-  }
-  arrow::Status Close() override { return arrow::Status::OK(); }
-  arrow::Result<int64_t> Tell() const override { return std::ssize(out_) - start_; }
-  bool closed() const override { return false; }
-
- private:
-  std::string& out_;
-  int64_t start_;
-};
-
-void WriteStream(const arrow::RecordBatch& batch, arrow::io::OutputStream& out) {
-  auto options = arrow::ipc::IpcWriteOptions::Defaults();
-  options.use_threads = false;
-  const auto writer = Unwrap(arrow::ipc::MakeStreamWriter(&out, batch.schema(), options));
-  Check(writer->WriteRecordBatch(batch));
-  Check(writer->Close());
-}
-
-size_t StreamBytes(const arrow::RecordBatch& batch) {
-  arrow::io::MockOutputStream counter;
-  WriteStream(batch, counter);
-  return counter.GetExtentBytesWritten();
-}
-
-Batch ReadStream(std::string bytes) {
-  auto options = arrow::ipc::IpcReadOptions::Defaults();
-  options.use_threads = false;
-  const auto input = std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(bytes)));
-  return Widened(Unwrap(Unwrap(arrow::ipc::RecordBatchStreamReader::Open(input, options))->Next()));
-}
-
 // Of the first column, if it has vectors of float32.
 std::optional<PlainRows> FloatsOf(const arrow::RecordBatch& batch) {
   if (batch.num_columns() == 0) return std::nullopt;
@@ -100,15 +59,20 @@ std::optional<PlainRows> FloatsOf(const arrow::RecordBatch& batch) {
   return PlainRows::Of(column);
 }
 
-// Puts a column like `model` in front.
-Batch WithVectors(const Batch& others, const arrow::Field& model, int dims,
-                  std::shared_ptr<arrow::Buffer> floats) {
-  arrow::FieldVector fields = others->schema()->fields();
-  arrow::ArrayDataVector columns = others->column_data();
-  fields.insert(fields.begin(), model.WithType(arrow::fixed_size_list(model.type()->field(0), dims)));
-  columns.insert(columns.begin(), PlainColumn(fields.front()->type(), others->num_rows(), std::move(floats)));
-  return arrow::RecordBatch::Make(arrow::schema(std::move(fields), others->schema()->metadata()),
-                                  others->num_rows(), std::move(columns));
+size_t BytesOfEnd(const WireRows& rows, size_t segments) {
+  return rows.size() + segments * sizeof(Segment) + sizeof(Footer) + kSealBytes;
+}
+
+// Appends all that follows the segments.
+std::string WithEnd(std::string bytes, const WireRows& rows, std::span<const Segment> segments,
+                    uint64_t identity) {
+  const Footer footer{bytes.size(), static_cast<uint32_t>(segments.size())};
+  bytes.reserve(bytes.size() + BytesOfEnd(rows, segments.size()));
+  rows.AppendTo(bytes);
+  for (const Segment& segment : segments) AppendValue(segment, bytes);
+  AppendValue(footer, bytes);
+  AppendValue(Checksum(std::string_view(bytes).substr(footer.rows_offset), identity), bytes);
+  return bytes;
 }
 
 // `visit` calls back with the floats, in pieces of any size. The result is empty if packing saves nothing.
@@ -117,11 +81,10 @@ std::string SealPacked(const arrow::Field& vectors, const auto& visit, const Bat
   const uint32_t dims = static_cast<const arrow::FixedSizeListType&>(*vectors.type()).list_size();
   const size_t float_bytes = others->num_rows() * dims * sizeof(float);
   if (float_bytes < kFloatBlockBytes) return {};
-  const Batch rest = WithVectors(Narrowed(others), vectors, 0, table::AllocateLarge(0));
+  const WireRows rest(others, &vectors);
   const size_t count = DivideUp(float_bytes, kSegmentBytes);
-  const size_t table_bytes = count * sizeof(Segment) + sizeof(Footer);
   std::string bytes;
-  bytes.reserve(float_bytes + count * kMostLostBytes + StreamBytes(*rest) + table_bytes + kSealBytes);
+  bytes.reserve(float_bytes + count * kMostLostBytes + BytesOfEnd(rest, count));
   std::vector<Segment> segments;
   std::string gathered;
   gathered.reserve(std::min(float_bytes, kSegmentBytes));
@@ -142,25 +105,17 @@ std::string SealPacked(const arrow::Field& vectors, const auto& visit, const Bat
     }
   });
   if (!gathered.empty()) add_segment(gathered);
-  if (bytes.size() + table_bytes >= float_bytes) return {};
+  if (bytes.size() + count * sizeof(Segment) >= float_bytes) return {};
 
-  const Footer footer{bytes.size(), dims, static_cast<uint32_t>(segments.size())};
-  StringStream out(bytes);
-  WriteStream(*rest, out);
-  for (const Segment& segment : segments) AppendValue(segment, bytes);
-  AppendValue(footer, bytes);
-  AppendValue(Checksum(std::string_view(bytes).substr(footer.stream_offset), identity), bytes);
+  bytes = WithEnd(std::move(bytes), rest, segments, identity);
   // Queues count a message by its size.
   if (bytes.size() < bytes.capacity() / 4 * 3) bytes.shrink_to_fit();
   return bytes;
 }
 
-// `tail` is the stream and the table, which have passed their checksum.
-Batch Unpack(std::string_view packed, std::string_view tail, const Footer& footer) {
-  std::vector<Segment> segments(footer.segments);
-  for (Segment& segment : segments | std::views::reverse) segment = TakeLast<Segment>(tail);
-  const Batch rest = ReadStream(std::string(tail));
-  const auto floats = table::AllocateLarge(rest->num_rows() * footer.dims * sizeof(float));
+std::shared_ptr<arrow::Buffer> Unpack(std::string_view packed, std::span<const Segment> segments,
+                                      size_t float_bytes) {
+  std::shared_ptr<arrow::Buffer> floats = table::AllocateLarge(float_bytes);
   std::span<char> room = floats->mutable_span_as<char>();
   for (const Segment& segment : segments) {
     const std::string_view bytes = packed.substr(0, segment.bytes);
@@ -173,8 +128,7 @@ Batch Unpack(std::string_view packed, std::string_view tail, const Footer& foote
     room = room.subspan(plain.copy(room.data(), room.size()));
   }
   RequireIntact(room.empty());
-  return WithVectors(DropColumns(rest, 0, 1), *rest->schema()->field(0), static_cast<int>(footer.dims),
-                     floats);
+  return floats;
 }
 
 }  // namespace
@@ -195,8 +149,7 @@ std::string Unseal(std::string sealed, uint64_t identity) {
 std::string SealBatch(const Batch& batch, uint64_t identity) {
   std::string bytes;
   bytes.reserve(StreamBytes(*batch) + kSealBytes);
-  StringStream out(bytes);
-  WriteStream(*batch, out);
+  AppendStream(*batch, bytes);
   return Seal(std::move(bytes), identity);
 }
 
@@ -208,7 +161,7 @@ std::string SealForWire(const Batch& batch, uint64_t identity) {
     std::string packed = SealPacked(*batch->schema()->field(0), visit, DropColumns(batch, 0, 1), identity);
     if (!packed.empty()) return packed;
   }
-  return SealBatch(Narrowed(batch), identity);
+  return WithEnd({}, WireRows(batch), {}, identity);
 }
 
 std::string SealForWire(std::span<const Picks> picks, uint64_t identity) {
@@ -230,7 +183,7 @@ std::string SealForWire(std::span<const Picks> picks, uint64_t identity) {
       table::AllocateLarge(others->num_rows() * type.list_size() * type.value_type()->byte_width());
   char* next = values->mutable_data_as<char>();
   visit([&](std::string_view bytes) { next += bytes.copy(next, bytes.size()); });
-  return SealBatch(WithVectors(Narrowed(others), field, type.list_size(), values), identity);
+  return WithEnd({}, WireRows(WithVectors(others, picks.front().vector_field, values)), {}, identity);
 }
 
 Batch UnsealBatch(std::string sealed, uint64_t identity) {
@@ -238,10 +191,18 @@ Batch UnsealBatch(std::string sealed, uint64_t identity) {
   const auto checksum = TakeLast<uint64_t>(bytes);
   const std::string_view summed = bytes;
   const auto footer = TakeLast<Footer>(bytes);
-  if (footer.segments == 0) return ReadStream(Unseal(std::move(sealed), identity));
-  RequireIntact(footer.stream_offset <= bytes.size() &&
-                Checksum(summed.substr(footer.stream_offset), identity) == checksum);
-  return Unpack(bytes.substr(0, footer.stream_offset), bytes.substr(footer.stream_offset), footer);
+  if (footer.is_for_wire == 0)
+    return ReadStream(arrow::Buffer::FromString(Unseal(std::move(sealed), identity)));
+  RequireIntact(footer.rows_offset <= bytes.size() &&
+                Checksum(summed.substr(footer.rows_offset), identity) == checksum);
+  std::vector<Segment> segments(footer.segments);
+  for (Segment& segment : segments | std::views::reverse) segment = TakeLast<Segment>(bytes);
+  if (segments.empty()) {
+    sealed.resize(bytes.size());
+    return WireRows::Read(std::move(sealed));
+  }
+  return WireRows::Read(std::string(bytes.substr(footer.rows_offset)),
+                        std::bind_front(Unpack, bytes.substr(0, footer.rows_offset), std::span(segments)));
 }
 
 }  // namespace nearjoin
