@@ -16,26 +16,70 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
+// A sum of squares is one chain of additions, so several rows take turns.
+constexpr size_t kNarrowedAtOnce = 4;
+template <typename T>
+using SomeRows = std::array<const T*, kNarrowedAtOnce>;
+
+// The SumOfSquares of each. The `later` rows are fetched meanwhile, a line at a time.
+template <typename T>
+HWY_INLINE std::array<double, kNarrowedAtOnce> SumsOfSquares(const SomeRows<T>& rows,
+                                                             const SomeRows<T>& later, uint32_t dims) {
+  using score_detail::kLanes;
+  score_detail::Sum sums[kNarrowedAtOnce];
+  const auto add = [&](uint32_t first, uint32_t count) __attribute__((always_inline)) {
+#pragma unroll
+    for (size_t i = 0; i < kNarrowedAtOnce; ++i) {
+      const score_detail::Widened some(rows[i] + first, count);
+      sums[i].template AddProduct<HWY_NATIVE_FMA && std::is_same_v<T, float>>(some.lanes, some.lanes);
+    }
+  };
+  constexpr uint32_t kLine = kCacheLine / sizeof(T);
+  uint32_t first = 0;
+  for (; first + kLine <= dims; first += kLine) {
+    for (const T* row : later) __builtin_prefetch(row + first, 0, 2);
+    for (uint32_t i = 0; i < kLine; i += kLanes) add(first + i, kLanes);
+  }
+  for (const T* row : later) __builtin_prefetch(row + dims - 1, 0, 2);
+  for (; first < dims; first += kLanes) add(first, std::min(kLanes, dims - first));
+  std::array<double, kNarrowedAtOnce> totals;
+  for (size_t i = 0; i < kNarrowedAtOnce; ++i) totals[i] = sums[i].Total();
+  return totals;
+}
+
 template <typename T>
 HWY_FLATTEN void NarrowFrom(const Vectors& vectors, std::span<const uint32_t> rows,
                             const Narrowing& narrowing, float* points, size_t stride, double* squares) {
   const uint32_t dims = vectors.dims();
   const double* HWY_RESTRICT origin = narrowing.origin;
-  const size_t ahead = std::clamp<size_t>(8192 / vectors.row_bytes(), 1, 8);
-  for (size_t i = 0; i < rows.size(); ++i) {
-    const auto* HWY_RESTRICT values = static_cast<const T*>(vectors[rows[i]]);
-    const std::array later{static_cast<const T*>(vectors[rows[std::min(i + ahead, rows.size() - 1)]])};
-    if (!narrowing.normalize) Prefetch(later[0], vectors.row_bytes());
-    squares[i] = narrowing.normalize ? Merits<Metric::kDot, HWY_NATIVE_FMA>(
-                                           values, 0, std::array<const T*, 1>{values}, dims, later)[0]
-                                     : 1;
-    const double factor = squares[i] > 0 ? narrowing.factor / std::sqrt(squares[i]) : 0;
-    float* HWY_RESTRICT point = points + i * stride;
-    for (size_t dim = dims / kWidestVector * kWidestVector; dim < stride; dim += kWidestVector)
-      std::fill_n(point + dim, kWidestVector, 0.0F);
+  const bool moves =
+      std::any_of(origin, origin + dims, [](double value) { return std::bit_cast<uint64_t>(value) != 0; });
+  const size_t ahead = std::clamp<size_t>(8192 / vectors.row_bytes(), kNarrowedAtOnce, 8);
+  const auto rows_from = [&](size_t first) {
+    SomeRows<T> some;
+    for (const T*& row : some) row = static_cast<const T*>(vectors[rows[std::min(first++, rows.size() - 1)]]);
+    return some;
+  };
+  for (size_t first = 0; first < rows.size(); first += kNarrowedAtOnce) {
+    const SomeRows<T> some = rows_from(first);
+    const SomeRows<T> later = rows_from(first + ahead);
+    std::array<double, kNarrowedAtOnce> sums{1, 1, 1, 1};
+    if (narrowing.normalize) sums = SumsOfSquares(some, later, dims);
+    std::array<double, kNarrowedAtOnce> factors;
+    for (size_t i = 0; i < kNarrowedAtOnce; ++i)
+      factors[i] = sums[i] > 0 ? narrowing.factor / std::sqrt(sums[i]) : 0;
+    for (size_t i = 0; i < std::min(kNarrowedAtOnce, rows.size() - first); ++i) {
+      if (!narrowing.normalize) Prefetch(later[i], vectors.row_bytes());
+      squares[first + i] = sums[i];
+      const double factor = factors[i];
+      const T* HWY_RESTRICT values = some[i];
+      float* HWY_RESTRICT point = points + (first + i) * stride;
+      for (size_t dim = dims / kWidestVector * kWidestVector; dim < stride; dim += kWidestVector)
+        std::fill_n(point + dim, kWidestVector, 0.0F);
 #pragma clang loop interleave_count(2)
-    for (uint32_t dim = 0; dim < dims; ++dim)
-      point[dim] = static_cast<float>(values[dim] * factor - origin[dim]);
+      for (uint32_t dim = 0; dim < dims; ++dim)
+        point[dim] = static_cast<float>(moves ? values[dim] * factor - origin[dim] : values[dim] * factor);
+    }
   }
 }
 
@@ -112,26 +156,32 @@ HWY_INLINE void Mix(Sixteen& a, Sixteen& b) {
   a = sum;
 }
 
-// The transform of `count` vectors, a power of two from 4 on, each first multiplied by its weights.
+// The transform of `count` vectors, a power of two from kHeld on, each first multiplied by its weights. The
+// stages among kHeld of them run in registers.
+template <size_t kHeld>
 HWY_INLINE void Hadamard(Sixteen* values, const Sixteen* weights, size_t count) {
   constexpr auto kLanes = std::make_index_sequence<kWidestVector>();
-  for (size_t first = 0; first < count; first += 4) {
-    Sixteen four[4];
+  for (size_t first = 0; first < count; first += kHeld) {
+    Sixteen held[kHeld];
 #pragma unroll
-    for (size_t i = 0; i < 4; ++i) {
-      four[i] = values[first + i] * weights[first + i];
-      MixLanes<1>(four[i], kLanes);
-      MixLanes<2>(four[i], kLanes);
-      MixLanes<4>(four[i], kLanes);
-      MixLanes<8>(four[i], kLanes);
+    for (size_t i = 0; i < kHeld; ++i) {
+      held[i] = values[first + i] * weights[first + i];
+      MixLanes<1>(held[i], kLanes);
+      MixLanes<2>(held[i], kLanes);
+      MixLanes<4>(held[i], kLanes);
+      MixLanes<8>(held[i], kLanes);
     }
-    Mix(four[0], four[1]);
-    Mix(four[2], four[3]);
-    Mix(four[0], four[2]);
-    Mix(four[1], four[3]);
-    std::ranges::copy(four, values + first);
+#pragma unroll
+    for (size_t stage = 0; stage < std::countr_zero(kHeld); ++stage) {
+#pragma unroll
+      for (size_t i = 0; i < kHeld; ++i) {
+        if ((i >> stage) % 2 == 0) Mix(held[i], held[i + (1 << stage)]);
+      }
+    }
+#pragma unroll
+    for (size_t i = 0; i < kHeld; ++i) values[first + i] = held[i];
   }
-  for (size_t apart = 4; apart < count; apart *= 2) {
+  for (size_t apart = kHeld; apart < count; apart *= 2) {
     for (size_t i = 0; i < count; i = (i + 1 + apart) & ~apart) Mix(values[i], values[i + apart]);
   }
 }
@@ -145,10 +195,16 @@ void Scramble(size_t stride, float* points, size_t count) {
     const uint64_t flips = Hash(first);
     for (size_t i = 0; i < 64; ++i) weights[first + i] = (flips >> i & 1) != 0 ? -weight : weight;
   }
-  for (float* point = points; point < points + count * stride; point += stride) {
-    Hadamard(AsSixteens(point), AsSixteens(weights.data()), length / kWidestVector);
-    Hadamard(AsSixteens(point + stride - length), AsSixteens(&weights[length]), length / kWidestVector);
-  }
+  const auto transform = [&]<size_t kHeld>() HWY_ATTR {
+    for (float* point = points; point < points + count * stride; point += stride) {
+      Hadamard<kHeld>(AsSixteens(point), AsSixteens(weights.data()), length / kWidestVector);
+      Hadamard<kHeld>(AsSixteens(point + stride - length), AsSixteens(&weights[length]),
+                      length / kWidestVector);
+    }
+  };
+  constexpr size_t kMostHeld = HWY_MAX_BYTES >= sizeof(Sixteen) ? 16 : 4;
+  length >= kMostHeld* kWidestVector ? transform.template operator()<kMostHeld>()
+                                     : transform.template operator()<4>();
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
