@@ -180,12 +180,15 @@ TileInput TileOf(const QuerySubset& subset, const Rows& queries, const Floors& f
 Floors FloorsAt(std::span<const uint32_t> members, const Floors& floors) {
   Floors some;
   if (floors.has_margin()) some.set_margin(floors.margin());
-  for (const uint32_t query : members) {
-    some.add_merits(floors.merits(static_cast<int>(query)));
-    if (!floors.own_lists().empty()) some.add_own_lists(floors.own_lists(static_cast<int>(query)));
-    if (!floors.id_keys().empty()) some.add_id_keys(floors.id_keys(static_cast<int>(query)));
-    if (!floors.tie_breakers().empty()) some.add_tie_breakers(floors.tie_breakers(static_cast<int>(query)));
-  }
+  const auto pick = [&](const auto& all, auto& picked) {
+    if (all.empty()) return;
+    picked.Reserve(static_cast<int>(members.size()));
+    for (const uint32_t query : members) *picked.Add() = all[static_cast<int>(query)];
+  };
+  pick(floors.merits(), *some.mutable_merits());
+  pick(floors.own_lists(), *some.mutable_own_lists());
+  pick(floors.id_keys(), *some.mutable_id_keys());
+  pick(floors.tie_breakers(), *some.mutable_tie_breakers());
   return some;
 }
 

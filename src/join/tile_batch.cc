@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/choices.h"
 #include "base/count_up.h"
 #include "join/sketch.h"
 
@@ -53,22 +52,6 @@ PackedTiles PackAllButQueries(const Span& span, SharedSubsets subsets, std::span
     *packed.add_subsets() = PackSubset({.queries = std::move(own), .probes = subset->probes}, members.size());
   }
   return packed;
-}
-
-TileInput JoinTiles(std::vector<TileInput> tiles) {
-  if (tiles.size() == 1) return std::move(tiles.front());
-  NoteShortcut("joined tiles");
-  TileInput joined;
-  std::vector<Batch> rows;
-  for (const TileInput& tile : tiles) {
-    Require(tile.probes.size() == tile.queries.size(), "probes for each query of a joined tile");
-    rows.push_back(tile.queries.batch);
-    for (size_t query = 0; query < tile.probes.size(); ++query) joined.probes.Append(tile.probes[query]);
-    joined.floors.MergeFrom(tile.floors);
-  }
-  joined.floors.clear_tie_breakers();  // Only some of the tiles may have any.
-  joined.queries = {Concatenate(rows)};
-  return joined;
 }
 
 const std::string& Packer::Whole(const Rows& queries) {

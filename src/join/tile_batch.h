@@ -29,9 +29,6 @@ inline uint64_t MemoryOfInbox(uint64_t scratch_bytes, uint64_t worker_bytes) {
                   std::min(scratch_bytes, MostInboxBytes(worker_bytes)) / 32);
 }
 
-// One search for several tiles of one job. Their queries probe.
-TileInput JoinTiles(std::vector<TileInput> tiles);
-
 // Packs the tile batches of one span, on any thread. What they have in common is made once.
 class Packer {
  public:

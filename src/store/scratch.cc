@@ -174,7 +174,8 @@ ScratchFile::StartedRead::StartedRead(const ScratchFile& file, std::vector<Exten
     : file_(&file),
       extents_(std::move(extents)),
       missed_(StretchesFor(extents_, file.written_,
-                           {file.Padded(kBlockBytes), file.CallBytes(), kBytesWorthACall})) {
+                           {file.Padded(kBlockBytes), file.CallBytes(),
+                            file.caching_ == Caching::kUncached ? kBytesWorthARequest : kBytesWorthACall})) {
   if (missed_.empty() || file.caching_ == Caching::kUncached) return;
   const CallBuffer buffer(file.caching_, LongestOf(missed_));
   const Call call(file.scratch_.calls_);

@@ -288,11 +288,16 @@ void Holder::Run(const Ticket& ticket) {
 }
 
 void Holder::ScoreParked(std::vector<Ticket> tickets) {
-  std::vector<std::function<TileInput()>> inputs;
+  std::vector<TileToJoin> inputs;
   std::erase_if(tickets, [&](const Ticket& ticket) {
-    auto input = ticket.owner == context_.runtime.address() ? OwnInputOf(ticket) : inbox_.Take(ticket);
+    const size_t before = inputs.size();
+    if (ticket.owner != context_.runtime.address()) {
+      inputs.emplace_back(inbox_.Take(ticket));
+    } else if (auto own = OwnInputOf(ticket)) {
+      inputs.emplace_back(std::move(own));
+    }
     elevator_.Remove(ticket);
-    return !input || !inputs.emplace_back(std::move(input));
+    return inputs.size() == before;
   });
   if (tickets.empty()) return;
   for (Ticket& ticket : tickets) {
@@ -300,11 +305,9 @@ void Holder::ScoreParked(std::vector<Ticket> tickets) {
     ticket.room = ShareOfRoom(1, tickets.size());
     Run(ticket);
   }
-  const auto join = [inputs = std::move(inputs)] {
-    std::vector<TileInput> tiles;
-    tiles.reserve(inputs.size());
-    for (const auto& input : inputs) tiles.push_back(input());
-    return JoinTiles(std::move(tiles));
+  const auto join = [inputs = std::make_shared<const std::vector<TileToJoin>>(std::move(inputs)),
+                     &readers = context_.runtime.store_pool(), work = context_.work] {
+    return JoinTiles(*inputs, readers, work->plan().fleet().memory_bytes());
   };
   const auto score = [this, stripe = StripeAt(tickets.front().stripe), tickets](auto input) {
     ScoreAll({{tickets, stripe, std::move(input)}});

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -16,17 +15,6 @@ constexpr uint64_t kMemoryPerSegment = 12;
 constexpr uint64_t kSegmentsBehind = 3;
 constexpr uint64_t kBytesPerTile = 512;
 constexpr double kAbandonedSeconds = 60;  // For a tile batch's next piece.
-
-// The result may share the piece's buffers, so it holds the piece. Threads then part with those through a
-// count that our own code lowers, which ThreadSanitizer can follow.
-Batch PickFromShared(const Batch& piece, const std::vector<uint32_t>& picks) {
-  struct Share {
-    Batch piece;
-    Batch picked;  // It goes first.
-  };
-  const auto share = std::make_shared<const Share>(piece, Pick(piece, picks));
-  return {share, share->picked.get()};
-}
 
 }  // namespace
 
@@ -146,7 +134,9 @@ void Inbox::Append(Held& tile_batch, const Batch& rows) {
                                 std::ranges::lower_bound(members, tile_batch.arrived));
     for (uint32_t& pick : picks) pick -= first;
     if (picks.empty()) continue;
-    const auto stretch = std::make_shared<Stretch>(ticket.stripe, picks.size() * row_bytes, rows, picks);
+    const uint64_t bytes = picks.size() * row_bytes;
+    const auto stretch = std::make_shared<Waiting>(
+        Stretch{rows, std::move(picks)}, std::pair(ticket.stripe, ticket.standing == TileKey::HOME), bytes);
     tile->second.stretches.push_back(stretch);
     if (context_.layout().inbox_on_scratch()) unwritten_.push_back(stretch);
   }
@@ -160,8 +150,8 @@ void Inbox::Announce(std::vector<Ticket> tickets) {
   on_parked_(std::move(tickets));
 }
 
-std::pair<std::vector<std::shared_ptr<Inbox::Stretch>>, uint64_t> Inbox::Unwritten() const {
-  std::vector<std::shared_ptr<Stretch>> stretches;
+std::pair<std::vector<std::shared_ptr<Inbox::Waiting>>, uint64_t> Inbox::Unwritten() const {
+  std::vector<std::shared_ptr<Waiting>> stretches;
   uint64_t bytes = 0;
   for (const auto& weak : unwritten_) {
     if (auto stretch = weak.lock()) bytes += stretches.emplace_back(std::move(stretch))->bytes;
@@ -175,26 +165,31 @@ void Inbox::Flush() {
   is_writing_ = true;
   busy_bytes_ += bytes;
   unwritten_.clear();
-  std::ranges::stable_sort(stretches, {}, &Stretch::stripe);
+  std::ranges::stable_sort(stretches, {}, &Waiting::line);
   std::vector<RowSlice> pieces;
   std::map<Batch, uint32_t> first_of_piece;
-  std::vector<uint32_t> order;
-  for (uint32_t rows = 0; const auto& stretch : stretches) {
-    const auto [piece, is_new] = first_of_piece.try_emplace(stretch->rows, rows);
-    if (is_new) rows += pieces.emplace_back(stretch->rows, 0, stretch->rows->num_rows()).count;
-    stretch->first = order.size();
-    stretch->count = stretch->picks.size();
-    for (const uint32_t pick : stretch->picks) order.push_back(piece->second + pick);
+  Ragged<uint32_t> runs;
+  const Waiting* last = nullptr;
+  for (uint32_t rows = 0; const auto& waiting : stretches) {
+    Stretch& stretch = waiting->stretch;
+    const auto [piece, is_new] = first_of_piece.try_emplace(stretch.rows, rows);
+    if (is_new) rows += pieces.emplace_back(stretch.rows, 0, stretch.rows->num_rows()).count;
+    if (last == nullptr || last->line != waiting->line) runs.Append({});
+    last = waiting.get();
+    stretch.place = {static_cast<uint32_t>(runs.size() - 1),
+                     static_cast<uint32_t>(runs[runs.size() - 1].size()),
+                     static_cast<uint32_t>(stretch.picks.size())};
+    for (const uint32_t pick : stretch.picks) runs.values.push_back(piece->second + pick);
+    runs.offsets.back() = runs.values.size();
   }
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [work = context_.work, pieces, order] {
-        return std::make_shared<const ScratchRows>(work->resources().scratch, pieces, order,
-                                                   Caching::kUncached);
+      [work = context_.work, pieces, runs] {
+        return std::make_shared<const Segment>(work->resources().scratch, pieces, runs);
       },
-      [this, stretches, bytes](const std::shared_ptr<const ScratchRows>& segment) {
-        for (const auto& stretch : stretches)
-          *stretch = {.segment = segment, .first = stretch->first, .count = stretch->count};
+      [this, stretches, bytes](const std::shared_ptr<const Segment>& segment) {
+        for (const auto& waiting : stretches)
+          waiting->stretch = {.segment = segment, .place = waiting->stretch.place};
         segments_.push_back(segment);
         is_writing_ = false;
         busy_bytes_ -= bytes;
@@ -214,30 +209,11 @@ void Inbox::OnFloors(TileBatchFloors floors) {
   Announce(tile_batch->tickets);
 }
 
-std::function<TileInput()> Inbox::Take(const Ticket& ticket) {
+ParkedTile Inbox::Take(const Ticket& ticket) {
   const Tile tile = std::move(tiles_.extract(ticket).mapped());
-  std::vector<Stretch> stretches;
-  for (const auto& stretch : tile.stretches) {
-    Stretch* last = stretches.empty() ? nullptr : &stretches.back();
-    if (last != nullptr && last->segment && last->segment == stretch->segment &&
-        last->first + last->count == stretch->first) {
-      last->count += stretch->count;
-    } else {
-      stretches.push_back(*stretch);
-    }
-  }
-  return [stretches = std::move(stretches), subset = tile.subset, floors = tile.tile_batch->floors] {
-    NoteShortcut("inbox");
-    std::vector<Batch> rows;
-    for (const Stretch& stretch : stretches) {
-      NoteShortcut("inbox on scratch", stretch.segment != nullptr);
-      std::vector<uint32_t> written(stretch.count);
-      std::iota(written.begin(), written.end(), stretch.first);
-      rows.push_back(stretch.segment ? stretch.segment->Read(written)
-                                     : PickFromShared(stretch.rows, stretch.picks));
-    }
-    return TileInput{{Concatenate(rows)}, subset->probes, FloorsAt(subset->queries, *floors)};
-  };
+  ParkedTile taken{.subset = tile.subset, .floors = tile.tile_batch->floors};
+  for (const auto& waiting : tile.stretches) taken.stretches.push_back(waiting->stretch);
+  return taken;
 }
 
 void Inbox::NoteFailure(const Error& error) {

@@ -8,7 +8,7 @@
 // - It is only a copy: its owner sends again whatever is declined, dropped or damaged here.
 //
 // In memory, a batch's tiles share its queries. On scratch, pieces gather until they fill a segment, which
-// has each tile's queries together, stripe by stripe. So a stop reads only what it needs, and in order. A
+// has a run for each line of the elevator. So a stop reads only what it needs, and in few calls. A
 // piece that comes while the disk is far behind is refused.
 #pragma once
 
@@ -18,8 +18,8 @@
 #include <vector>
 
 #include "cluster/worker/job_context.h"
+#include "cluster/worker/joined_tiles.h"
 #include "cluster/worker/ticket.h"
-#include "exchange/scratch_rows.h"
 #include "join/tile_batch.h"
 
 namespace nearjoin {
@@ -34,24 +34,18 @@ class Inbox {
   void OnPiece(const Caller& caller, const TileBatchPiece& piece, bool takes_tile_batches);
   void OnFloors(TileBatchFloors floors);
 
-  // Removes a tile that is parked. The result is for any thread, and throws if the disk fails.
-  std::function<TileInput()> Take(const Ticket& ticket);
+  // Removes a tile that is parked.
+  ParkedTile Take(const Ticket& ticket);
   void Drop(const Ticket& ticket) { tiles_.erase(ticket); }
   // It then takes no more tile batches.
   void NoteFailure(const Error& error);
   void Tidy();
 
  private:
-  // A tile's queries in one piece.
-  struct Stretch {
-    uint32_t stripe = 0;
+  struct Waiting {
+    Stretch stretch;
+    std::pair<uint32_t, bool> line;  // The stripe, and whether its queries are at home there.
     uint64_t bytes = 0;
-    // The piece and the picks, until they are in a segment.
-    Batch rows;
-    std::vector<uint32_t> picks;
-    std::shared_ptr<const ScratchRows> segment;
-    uint32_t first = 0;
-    uint32_t count = 0;
   };
 
   // Of all that is held.
@@ -80,7 +74,7 @@ class Inbox {
   struct Tile {
     std::shared_ptr<Held> tile_batch;
     std::shared_ptr<const QuerySubset> subset;  // It lists its members.
-    std::vector<std::shared_ptr<Stretch>> stretches;
+    std::vector<std::shared_ptr<Waiting>> stretches;
   };
 
   std::shared_ptr<Held> Find(uint64_t tile_batch) const;
@@ -93,7 +87,7 @@ class Inbox {
   // Those of the tiles that are still here.
   void Announce(std::vector<Ticket> tickets);
   // Those that are still wanted, and their bytes.
-  std::pair<std::vector<std::shared_ptr<Stretch>>, uint64_t> Unwritten() const;
+  std::pair<std::vector<std::shared_ptr<Waiting>>, uint64_t> Unwritten() const;
   void Flush();
 
   JobContext& context_;
@@ -101,8 +95,8 @@ class Inbox {
   const std::shared_ptr<Totals> totals_ = std::make_shared<Totals>();
   std::map<Ticket, Tile> tiles_;
   std::map<uint64_t, std::weak_ptr<Held>> tile_batches_;
-  std::vector<std::weak_ptr<Stretch>> unwritten_;
-  std::vector<std::weak_ptr<const ScratchRows>> segments_;
+  std::vector<std::weak_ptr<Waiting>> unwritten_;
+  std::vector<std::weak_ptr<const Segment>> segments_;
   uint64_t busy_bytes_ = 0;  // Of the pieces that are being unsealed or written.
   bool is_writing_ = false;
   bool has_failed_ = false;
