@@ -50,8 +50,7 @@ template <typename T>
 T TakeFirst(std::string_view& bytes) {
   T value;
   Require(bytes.size() >= sizeof value, "whole rows from the wire");
-  std::memcpy(&value, bytes.data(), sizeof value);
-  bytes.remove_prefix(sizeof value);
+  bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(&value), sizeof value));
   return value;
 }
 
