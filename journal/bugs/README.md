@@ -134,6 +134,7 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 - [A retry by another user, or with other addresses, lost its command's turn](retry-by-another-user.md)
 - [A retry in another container lost its command's turn](retry-in-another-container.md)
 - [A retry of a job for a linked file replaced a later result](retry-by-another-spelling.md)
+- [A switched link cost a file its result](switched-links.md)
 - [A second job took the id of one that waited for workers](id-of-a-waiting-job-was-taken.md)
 - [A submit that was held up on its way replaced a later job](submit-held-up-on-its-way.md)
 - [A takeover changed the queue](queue-changed-at-a-takeover.md)

@@ -42,7 +42,7 @@ Client ConnectToCluster(const ClusterSettings& settings) {
            .patience_seconds = settings.patience_seconds}};
 }
 
-Client StartInProcess(const JobSpec& spec, const MachineSettings& settings,
+Client StartInProcess(const JobSpec& spec, const std::string& out, const MachineSettings& settings,
                       std::optional<double> patience_seconds) {
   const MachineSettings machine = ClaimMachine(settings);
   const Address coordinator = "coordinator";
@@ -52,7 +52,9 @@ Client StartInProcess(const JobSpec& spec, const MachineSettings& settings,
       StartHost({.threads = machine.threads, .scratch = machine.scratch, .held = {spec.out(), state_url}});
   host.InterruptOnCtrlC();
   host.Add(coordinator, [&](Runtime& runtime) {
-    return MakeCoordinator(runtime, {.state_url = state_url, .alone = true, .expected_workers = 1});
+    return MakeCoordinator(
+        runtime,
+        {.state_url = state_url, .alone = true, .link = out == spec.out() ? "" : out, .expected_workers = 1});
   });
   host.Add("worker", [&](Runtime& runtime) {
     return MakeWorker(

@@ -17,8 +17,8 @@ MachineSettings ClaimMachine(MachineSettings settings);
 
 // With both, Ctrl-C throws Interrupted from the client's calls.
 Client ConnectToCluster(const ClusterSettings& settings);
-// Runs a coordinator and a worker in this process.
-Client StartInProcess(const JobSpec& spec, const MachineSettings& settings,
+// Runs a coordinator and a worker in this process. `out` is how the command has named the spec's output.
+Client StartInProcess(const JobSpec& spec, const std::string& out, const MachineSettings& settings,
                       std::optional<double> patience_seconds);
 
 }  // namespace nearjoin

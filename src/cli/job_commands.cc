@@ -106,6 +106,8 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
     if (error.kind() != ErrorKind::kUnavailable) command.NoteRefusal();
     throw;
   }
+  if (!settings.job_id.empty()) command.NoteTurn(status.submitted_us());
+  command.NoteAcceptance();
   if (!settings.job_id.empty() && HasEnded(status)) {
     spdlog::warn("job {} has already ended, and this is its report; to run it again, give a new --job-id",
                  job_id);
@@ -119,15 +121,10 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& cons
   return client.Cancel(job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
-// A command that must wait for its output keeps its place. Tells whether the path passes a link.
-bool ResolveOutput(JobSettings& settings, WaitingCommand& command) {
+// A command that must wait for its output keeps its place.
+JobSettings WithResolvedOutput(JobSettings settings, WaitingCommand& command) {
   StorePatience patience(settings);
-  const std::string out = settings.spec.out();
-  bool is_linked = false;
-  const auto resolve = [&] {
-    is_linked = EndOfLinks(out) != out;
-    settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec);
-  };
+  const auto resolve = [&] { settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec); };
   while (const auto fault = FaultOf(resolve, /*gives_up=*/true)) {
     if (fault->kind() != ErrorKind::kUnavailable) {
       command.NoteRefusal();
@@ -138,20 +135,32 @@ bool ResolveOutput(JobSettings& settings, WaitingCommand& command) {
     patience(status);
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
-  return is_linked;
+  return settings;
 }
 
-// Empty if it was interrupted, which it has reported.
-std::optional<JobStatus> RunOnce(const JobSettings& settings, WaitingCommand& command, bool is_linked,
+// A link that is out of sight may be on a share that is away.
+bool IsSwitched(const std::string& out, const std::string& file) {
+  bool is_switched = false;
+  const auto look = [&] { is_switched = !LeadsTo(out, file) && (IsLink(out) || OpenStore()->Stat(out)); };
+  if (out != file) FaultOf(look, /*gives_up=*/true);
+  return is_switched;
+}
+
+struct Switched {};
+
+// Empty if it was interrupted, which it has reported. Throws Switched if the job cannot end for that reason.
+std::optional<JobStatus> RunOnce(const JobSettings& settings, const std::string& out, WaitingCommand& command,
                                  Console& console) {
-  Client client = StartInProcess(settings.spec, settings.machine, settings.cluster.patience_seconds);
+  Client client = StartInProcess(settings.spec, out, settings.machine, settings.cluster.patience_seconds);
   const char* hint = "run the same command again to go on from here";
   std::optional<JobStatus> status;
   try {
     status = Submit(client, settings.job_id, settings, command, console);
-    // Once a link is switched, only the note leads a retry to the job's turn.
-    if (!is_linked) command.NoteAcceptance();
-    return AwaitEnding(client, *status, console, StorePatience(settings));
+    StorePatience patience(settings);
+    return AwaitEnding(client, *status, console, [&](const JobStatus& latest) {
+      if (latest.has_store_fault() && IsSwitched(out, settings.spec.out())) throw Switched();
+      patience(latest);
+    });
   } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch)
   }
   // This exit code says that the output is as it was, so a job that has begun to commit is seen to its end.
@@ -170,21 +179,21 @@ std::optional<JobStatus> RunOnce(const JobSettings& settings, WaitingCommand& co
   }
 }
 
-// Readers go by the link. If that has been switched, the job also writes the file to which it leads now.
-// Its note stays until it has committed where they look.
+// Readers go by the link. If that is switched, the job stays at the old file like an interrupted one, and the
+// command begins again with its place in the order.
 void RunInProcess(const JobSettings& asked, Console& console) {
   const std::string& out = asked.spec.out();
-  const int64_t began_us = absl::ToUnixMicros(absl::Now());
   for (WaitingCommand command(asked.job_id, asked.spec);; command.BeginAgain()) {
-    JobSettings settings = asked;
-    const bool is_linked = ResolveOutput(settings, command);
-    auto ending = RunOnce(settings, command, is_linked, console);
+    const JobSettings settings = WithResolvedOutput(asked, command);
+    std::optional<JobStatus> ending;
+    try {
+      ending = RunOnce(settings, out, command, console);
+    } catch (const Switched&) {
+      continue;
+    }
     if (!ending) return;
-    const bool has_committed = ending->state() == JobStatus::COMMITTED;
-    const bool has_rows = has_committed || ending->state() == JobStatus::SUPERSEDED;
-    if (has_rows && is_linked && !IsSamePlace(out, settings.spec.out())) continue;
-    if (has_committed) command.NoteAcceptance();
-    if (ending->submitted_us() < began_us) command.NoteEarlierTurn();
+    const bool has_rows = ending->state() == JobStatus::COMMITTED || ending->state() == JobStatus::SUPERSEDED;
+    if (has_rows && IsSwitched(out, settings.spec.out())) continue;
     ending->set_out(out);
     return ReportOutcome(*ending, console);
   }
@@ -212,7 +221,6 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
     {
       WaitingCommand command(job_id, settings.spec, client.key());
       accepted = Submit(client, job_id, settings, command, console);
-      command.NoteAcceptance();
     }
     if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
     if (accepted->late()) spdlog::warn("{}", DescribeLateness(*accepted));

@@ -15,6 +15,7 @@ struct CoordinatorOptions {
   // For a job without a cluster. The coordinator leads at once, and runs only what it is asked to.
   // A Submit with no job id takes up an interrupted job with the same options and inputs, if there is one.
   bool alone = false;
+  std::string link;      // As in CommitOptions.
   std::string page_url;  // Passed on to clients.
   // Once this many workers have connected, jobs are planned without waiting for more. 0 means unknown.
   uint32_t expected_workers = 0;

@@ -9,6 +9,7 @@
 #include "job/empty_input.h"
 #include "job/input_paths.h"
 #include "job/ledger.h"
+#include "job/linked_output.h"
 #include "job/output.h"
 #include "job/stored_parts.h"
 #include "job/verdicts.h"
@@ -283,6 +284,9 @@ class Try {
   void RequireSamePath() const {
     if (HoldOutput(*held_, *plan_) != held_ || FileBehindLinks(plan_->spec().out()) != target_)
       throw MovedError();
+    const bool may_publish = read_.parts == Parts::kFit && read_.history == Past::kNothing;
+    if (may_publish && !options_.link.empty() && !LeadsTo(options_.link, target_))
+      throw Error(ErrorKind::kUnavailable, std::format("{} no longer leads to {}", options_.link, target_));
   }
 
   void Hold() {

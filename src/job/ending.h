@@ -25,6 +25,9 @@ struct CommitOptions {
   bool doubts_parts = false;
   bool is_repeat = false;  // An earlier try of this process may have published the job.
   bool gives_up = false;   // Nobody will run the job again, so it is published only if it has been.
+  // By which a command without a cluster has named the plan's file. That is replaced only while it leads
+  // there.
+  std::string link = {};
 };
 
 // Rehearses a proposal to commit, stores the outcome, and carries out the verdict. Returns the status to

@@ -74,4 +74,8 @@ void GatherRecords(Store& store, const JobSpec& spec) {
   }
 }
 
+bool LeadsTo(const std::string& link, const std::string& file) {
+  return FileBehindLinks(link) == file || IsSamePlace(EndOfLinks(link), file);
+}
+
 }  // namespace nearjoin

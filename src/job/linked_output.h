@@ -17,4 +17,7 @@ JobSpec ResolveLinkedOutput(Store& store, JobSpec spec);
 // The same move for a clean-up. It leaves another user's records, whose copies would not be theirs.
 void GatherRecords(Store& store, const JobSpec& spec);
 
+// Also if the file has been deleted.
+bool LeadsTo(const std::string& link, const std::string& file);
+
 }  // namespace nearjoin

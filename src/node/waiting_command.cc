@@ -20,7 +20,9 @@
 #include "job/admission.h"
 #include "job/commit.h"
 #include "node/cluster_access.h"
+#include "node/link_notes.h"
 #include "plan/folders.h"
+#include "plan/spec.h"
 #include "store/access.h"
 #include "store/posix_files.h"
 #include "store/url.h"
@@ -32,7 +34,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStem = "nearjoin-waiting-";
 constexpr const char* kSharedFolder = "/dev/shm";
-constexpr const char* kHidden = ".";
 constexpr size_t kSignatureBytes = 16;
 constexpr std::chrono::weeks kLifeOfANote{1};
 constexpr std::chrono::seconds kPatienceWithAFolder{5};
@@ -52,10 +53,15 @@ int64_t MicrosSinceBoot() {
   return absl::ToInt64Microseconds(absl::DurationFromTimespec(now));
 }
 
+std::string EndOrSpelling(std::string out) {
+  FaultOf([&] { out = EndOfLinks(out); }, /*gives_up=*/true);
+  return out;
+}
+
 // Links may be out of sight or lead elsewhere for a retry, so the spelling is a name too.
-std::set<std::string> NamesOfJob(const std::string& job_id, JobSpec spec) {
+std::set<std::string> NamesOfJob(const std::string& job_id, JobSpec spec, const std::string& end) {
   std::set<std::string> names{job_id + " " + EssenceOf(spec)};
-  FaultOf([&] { spec.set_out(EndOfLinks(spec.out())); }, /*gives_up=*/true);
+  spec.set_out(end);
   names.insert(job_id + " " + EssenceOf(spec));
   return names;
 }
@@ -101,24 +107,20 @@ struct Notes {
   std::map<std::string, int64_t> ages_us;  // Of the others, by name.
 };
 
-Notes LeaveAndRead(const fs::path& folder, const std::string& prefix, const std::vector<std::string>& names,
-                   bool is_signed) {
+Notes LeaveAndRead(const fs::path& folder, const std::vector<std::string>& names, bool is_signed) {
   Notes notes;
   std::error_code error;
   fs::create_directories(folder, error);
-  const bool is_public = folder == kSharedFolder ||
-                         (fs::status(folder, error).permissions() & fs::perms::sticky_bit) != fs::perms::none;
+  const bool is_public = IsPublicFolder(folder);
   for (const std::string& name : names) {
-    const fs::path note = folder / (prefix + name);
+    const fs::path note = folder / name;
     if (posix::Descriptor(note, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR).is_open()) notes.own.push_back(note);
   }
   // By the clock that has stamped the others.
   const auto now = fs::last_write_time(notes.own.empty() ? fs::path() : notes.own.front(), error);
   const bool has_clock = !error;
   for (fs::directory_iterator note(folder, error), end; !error && note != end; note.increment(error)) {
-    std::string name = note->path().filename();
-    if (!name.starts_with(prefix)) continue;
-    name.erase(0, prefix.size());
+    const std::string name = note->path().filename();
     if (!name.starts_with(kStem) || std::ranges::count(names, name) > 0) continue;
     std::error_code gone;
     const auto written = note->last_write_time(gone);
@@ -136,17 +138,15 @@ Notes LeaveAndRead(const fs::path& folder, const std::string& prefix, const std:
 
 // Any of these may be refused. With none, a retry has only its own time.
 WaitingCommand::WaitingCommand(const std::string& job_id, const JobSpec& spec, const std::string& key)
-    : began_us_(MicrosSinceBoot()), clock_(NameOfClock()) {
+    : job_id_(job_id), spec_(WithoutListings(spec)), began_us_(MicrosSinceBoot()), clock_(NameOfClock()) {
   if (job_id.empty()) return;
-  names_of_job_ = NamesOfJob(job_id, spec);
+  end_ = EndOrSpelling(spec.out());
+  names_of_job_ = NamesOfJob(job_id, spec_, end_);
   const bool has_home = VisitFolder(WaitingCommandsFolder(), "", /*leaves_note=*/true);
   VisitFolder(kSharedFolder, key, /*leaves_note=*/!key.empty() || !has_home);
-  if (key.empty()) {
-    bool is_link = false;
-    FaultOf([&] { is_link = IsLink(spec.out()); }, /*gives_up=*/true);
-    if (is_link) VisitFolder(fs::path(spec.out()).parent_path(), key, /*leaves_note=*/true, kHidden);
-    return;
-  }
+  link_note_at_home_ = (has_home ? WaitingCommandsFolder() : kSharedFolder) /
+                       std::format("{}link-{}", kStem, NameOfLinkNote(job_id, spec_));
+  if (key.empty()) return;
   std::ifstream sockets("/proc/net/unix");
   for (std::string word; sockets >> word;) Follow(word.substr(1), key, 0);  // It begins with '@'.
   for (const std::string& name : SignedNames(key, std::format("{}-{}", began_us_, clock_)))
@@ -155,7 +155,8 @@ WaitingCommand::WaitingCommand(const std::string& job_id, const JobSpec& spec, c
 
 WaitingCommand::~WaitingCommand() { std::ranges::for_each(sockets_, close); }
 
-CommandAge WaitingCommand::Age() const {
+CommandAge WaitingCommand::Age() {
+  if (!job_id_.empty()) FollowLinkNotes();
   return {static_cast<double>(MicrosSinceBoot() - began_us_ + head_start_us_) / 1e6,
           static_cast<double>(head_start_us_) / 1e6};
 }
@@ -163,7 +164,16 @@ CommandAge WaitingCommand::Age() const {
 void WaitingCommand::BeginAgain() {
   const int64_t first_us = std::exchange(began_us_, MicrosSinceBoot());
   head_start_us_ += began_us_ - first_us;
-  std::ranges::move(std::exchange(own_notes_, {}), std::back_inserter(earlier_notes_));
+}
+
+void WaitingCommand::NoteTurn(int64_t turn) {
+  if (!link_notes_.empty() && EndOrSpelling(spec_.out()) != end_) end_.clear();
+  for (const fs::path& note : link_notes_) {
+    UnlessItHangs([=, end = end_] {
+      WriteLinkNote(note, turn, end);
+      return true;
+    });
+  }
 }
 
 void WaitingCommand::NoteAcceptance() {
@@ -173,18 +183,28 @@ void WaitingCommand::NoteAcceptance() {
 
 void WaitingCommand::NoteRefusal() { Remove(std::exchange(own_notes_, {})); }
 
-void WaitingCommand::NoteEarlierTurn() {
-  std::erase_if(own_notes_,
-                [](const fs::path& note) { return !note.filename().string().starts_with(kHidden); });
-  Remove(std::exchange(own_notes_, {}));
+void WaitingCommand::FollowLinkNotes() {
+  std::vector<fs::path> notes{link_note_at_home_};
+  std::string end = spec_.out();
+  const auto find = [&] {
+    end = EndOfLinks(spec_.out());
+    std::ranges::move(NotesBesideLinks(job_id_, spec_), std::back_inserter(notes));
+  };
+  FaultOf(find, /*gives_up=*/true);
+  if (end != spec_.out()) link_notes_ = notes;
+  for (const fs::path& note : notes) {
+    const int64_t age_us = UnlessItHangs([=] { return AgeInLinkNote(note, end); }).value_or(0);
+    if (age_us == 0) continue;
+    head_start_us_ = std::max(head_start_us_, age_us - (MicrosSinceBoot() - began_us_));
+    end_.clear();
+  }
 }
 
-bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note,
-                                 const std::string& prefix) {
+bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note) {
   const auto names =
       leaves_note ? SignedNames(key, std::format("{}-{}", began_us_, clock_)) : std::vector<std::string>();
   const Notes notes =
-      UnlessItHangs([=] { return LeaveAndRead(folder, prefix, names, !key.empty()); }).value_or(Notes());
+      UnlessItHangs([=] { return LeaveAndRead(folder, names, !key.empty()); }).value_or(Notes());
   std::ranges::copy(notes.own, std::back_inserter(own_notes_));
   std::set<std::string> times;
   for (const auto& [name, age_us] : notes.ages_us) {
@@ -192,7 +212,7 @@ bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key,
   }
   // A command's notes under the job's other names go with the one that was found.
   for (const std::string& name : notes.ages_us | std::views::keys) {
-    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / (prefix + name));
+    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / name);
   }
   return !notes.own.empty();
 }

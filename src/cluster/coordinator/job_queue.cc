@@ -75,13 +75,14 @@ std::vector<Found> LookInStore(const Ledger& ledger, const std::set<std::string>
 
 }  // namespace
 
-JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks)
+JobQueue::JobQueue(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, Hooks hooks)
     : runtime_(runtime),
-      state_url_(std::move(state_url)),
+      state_url_(options.state_url),
       roster_(roster),
-      alone_(alone),
+      alone_(options.alone),
+      link_(options.link),
       hooks_(std::move(hooks)) {
-  if (alone) return;
+  if (alone_) return;
   KeepHistory();
   FollowStore();
 }
@@ -322,7 +323,8 @@ Future<CommitOptions> JobQueue::OptionsFor(const QueuedJob& job, const Outcome& 
       .is_witness = job.is_own || job.has_lost_output || hooks_.is_witness(job.id()),
       // A cancel takes the job off the queue after as long as a fault takes to count.
       .counts = HasLongBeenStuck(job) || job.cancelled_at ? kLasting : kNone,
-      .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kTakeOverStuckSeconds};
+      .has_waited = job.faulty_since && runtime_.Now() - *job.faulty_since > kTakeOverStuckSeconds,
+      .link = link_};
   const bool reads_base = proposal.status().state() == JobStatus::COMMITTED &&
                           MayLackBaseRows(*job.plan, proposal.status().report());
   if (reads_base && options.counts == kLasting && !alone_) {

@@ -21,6 +21,7 @@
 #include "cluster/coordinator/note_keeper.h"
 #include "cluster/coordinator/queued_job.h"
 #include "cluster/coordinator/roster.h"
+#include "cluster/nodes.h"
 #include "cluster/scope.h"
 #include "job/ending.h"
 
@@ -37,7 +38,7 @@ class JobQueue {
   };
 
   // A coordinator that is `alone` has no rival, nobody to hand a stuck job to, and exits when its job ends.
-  JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks);
+  JobQueue(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, Hooks hooks);
 
   const std::string& state_url() const { return state_url_; }
   // False until it has seen the store's queue.
@@ -104,6 +105,7 @@ class JobQueue {
   const std::string state_url_;
   const Roster& roster_;
   const bool alone_;
+  const std::string link_;
   Hooks hooks_;
   bool is_known_ = alone_;
   bool is_unreadable_ = false;

@@ -23,7 +23,7 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
       alone_(options.alone),
       epoch_(epoch),
       note_(std::move(note)),
-      queue_(runtime, options.state_url, roster, options.alone,
+      queue_(runtime, options, roster,
              {.on_decided = std::bind_front(&Leader::End, this),
               .on_ended = std::bind_front(&Leader::OnEnded, this),
               .note = note_,
