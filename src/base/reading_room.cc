@@ -81,26 +81,29 @@ void Reading::Hold(uint64_t bytes) {
   if (frees) room_.freed_.notify_all();
 }
 
+// Its small blocks come from the small heap.
 class CountingPool : public arrow::ProxyMemoryPool {
  public:
   CountingPool() : ProxyMemoryPool(arrow::default_memory_pool()) {}
 
   arrow::Status Allocate(int64_t size, int64_t alignment, uint8_t** out) override {
     Reading::Take(size);
-    return arrow::default_memory_pool()->Allocate(size, alignment, out);
+    *out = static_cast<uint8_t*>(operator new(size, std::align_val_t(alignment), std::nothrow));
+    return *out != nullptr ? arrow::Status::OK()
+                           : arrow::Status::OutOfMemory("malloc of size ", size, " failed");
   }
 
   // Both blocks are held while one is copied to the other.
   arrow::Status Reallocate(int64_t old_size, int64_t new_size, int64_t alignment, uint8_t** block) override {
-    Reading::Take(new_size);
-    const arrow::Status status =
-        arrow::default_memory_pool()->Reallocate(old_size, new_size, alignment, block);
-    Reading::Give(old_size);
-    return status;
+    uint8_t* moved = nullptr;
+    ARROW_RETURN_NOT_OK(Allocate(new_size, alignment, &moved));
+    std::copy_n(*block, std::min(old_size, new_size), moved);
+    Free(std::exchange(*block, moved), old_size, alignment);
+    return arrow::Status::OK();
   }
 
   void Free(uint8_t* block, int64_t size, int64_t alignment) override {
-    arrow::default_memory_pool()->Free(block, size, alignment);
+    operator delete(block, std::align_val_t(alignment));
     Reading::Give(size);
   }
 };

@@ -5,8 +5,11 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <new>
 #include <span>
 
+#include "base/arithmetic.h"
+#include "base/small_heap.h"
 #include "cli/commands.h"
 #include "cli/examples.h"
 #include "cli/options.h"
@@ -73,6 +76,31 @@ void Run(std::span<char*> arguments, Console& console) {
 
 }  // namespace
 }  // namespace nearjoin
+
+// A sanitizer must see each object. The library's other forms of these operators call them.
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+void* operator new(size_t bytes) {
+  if (void* object = nearjoin::small_heap.Allocate(bytes)) return object;
+  if (void* object = std::malloc(bytes)) return object;
+  throw std::bad_alloc();
+}
+
+void* operator new(size_t bytes, std::align_val_t alignment) {
+  using nearjoin::SmallHeap;
+  const size_t unit = std::max(static_cast<size_t>(alignment), SmallHeap::kWidestAlignment);
+  void* object = unit == SmallHeap::kWidestAlignment && bytes <= SmallHeap::kLargestBytes
+                     ? nearjoin::small_heap.Allocate(nearjoin::RoundUp(std::max(bytes, unit), unit))
+                     : nullptr;
+  if (object == nullptr && posix_memalign(&object, unit, bytes) != 0) throw std::bad_alloc();
+  return object;
+}
+
+void operator delete(void* object) noexcept {
+  nearjoin::small_heap.Has(object) ? nearjoin::small_heap.Free(object) : std::free(object);
+}
+void operator delete(void* object, size_t /*bytes*/) noexcept { operator delete(object); }
+void operator delete(void* object, std::align_val_t /*alignment*/) noexcept { operator delete(object); }
+#endif
 
 int main(int argc, char** argv) {
   using namespace nearjoin;

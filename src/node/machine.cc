@@ -22,6 +22,8 @@
 #include "base/error.h"
 #include "base/free_memory.h"
 #include "base/page_range.h"
+#include "base/process_limits.h"
+#include "base/small_heap.h"
 #include "node/cgroup.h"
 #include "store/disk.h"
 #include "store/url.h"
@@ -92,6 +94,8 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   mallopt(M_ARENA_MAX, static_cast<int>(arenas));
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(threshold));
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * threshold));
+  // It sets addresses aside, which such a limit counts.
+  if (!HasMemoryLimit()) small_heap.Open(memory_bytes, arenas);
   // Before glibc 2.38, aligned blocks leave holes that are never used again, and only a trim returns them.
   std::thread([memory_bytes] {
     while (const uint64_t resident = ResidentBytes()) {
