@@ -1,7 +1,6 @@
 #include "join/span.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -16,20 +15,6 @@
 
 namespace nearjoin {
 namespace {
-
-double ProbesOfQuery(const Plan& plan, const Step& step, const Broadcasts& broadcasts) {
-  // A span whose queries probe still more is cut short.
-  if (broadcasts.router) return 1.1 * broadcasts.probing->mean_probes();
-  // A query that meets every row of a large key probes each of that key's lists.
-  if (!plan.approx().large_keys().empty()) return plan.approx().lists();
-  return step.kind() == Step::ANSWER_SAMPLE ? ivf::kMostSurrounding * plan.approx().lists() : 0;
-}
-
-size_t MostQueries(const Plan& plan, const Step& step, const Broadcasts& broadcasts) {
-  const double planned = SpanRowsIn(plan, step.kind());
-  return static_cast<size_t>(
-      std::min(planned, std::ceil(MostProbes(plan) / std::max(1.0, ProbesOfQuery(plan, step, broadcasts)))));
-}
 
 void NameVisits(Round& round) {
   const QuerySubset* named = nullptr;
@@ -75,7 +60,10 @@ Span::Span(const Plan& plan, const Step& step, const Broadcasts& broadcasts,
   if (dues_ && broadcasts.probing->rule().has_margin()) margin_ = broadcasts.probing->rule().margin();
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
-  const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, broadcasts)));
+  const size_t most = SpanRowsWithProbes(
+      plan, step.kind(),
+      broadcasts.router ? std::optional<double>(broadcasts.probing->mean_probes()) : std::nullopt);
+  const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, most));
   Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(offered));
   itinerary_ = MakeItinerary(
       {plan, step, broadcasts, partition_, {keyed}, block.bearings.Slice(first, offered)}, pool);
