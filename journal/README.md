@@ -133,6 +133,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The transport: one-way frames over TLS with pre-shared keys](transport.md) †
 - [The cost of moving a byte](moving-bytes.md)
 - [Fewer bytes and messages, and the last passes over a row](fewer-bytes.md)
+- [The bytes of the clustered job](bytes-of-the-clustered-job.md)
 - [Filling stripes while the base is read](filling-stripes.md) †
 - [The data path: change it in place, or build a second one?](data-path.md) †
 - [Dealing stripes from samples](deal-from-samples.md)

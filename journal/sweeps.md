@@ -96,4 +96,4 @@ Such tiles now ride like parked ones, in any number. A round begins with all vis
 | The same under `--exclude-self`, where the whole sample meets every row | 5.7, in 2.9 s | 2.0, in 1.4 s | 2.0, in 1.0 s |
 | 192 stripes on 16 **simulated** workers | 1.9, in 92 s | | 1.0, in 30 s |
 
-The second sweep on real processes is likely for the blocks that began last, since a whole sweep takes only half a second there. No fleet has run this.
+I took the second sweep on real processes for that of the blocks that began last, but [it had another cause](bytes-of-the-clustered-job.md#what-changed). No fleet has run this.
