@@ -85,8 +85,7 @@ gaps were [closed later](bugs/switched-links.md).
 - A rerun without an id has its old turn towards a command that is still waiting to be accepted, and has left no marker.
   To raise the turn is unsafe, since a paused process could store the verdict with the old one, by which `clean` would
   call the parts superseded while the rerun publishes them. Never to resume would cost every interrupted join its work.
-  A new run that copies the parts would mend it, and was not built
-  (`tests/known_issues/test_rerun_beside_a_waiting_command.py`).
+  [A later fix](bugs/rerun-lost-to-a-waiting-command.md) raises only the turn that is published.
 - A repeat of a committed job that is killed before its answer leaves a note. If the table is then dropped and made anew,
   the id has that old place for a week, and is superseded (`tests/known_issues/test_note_of_a_killed_repeat.py`). That
   note is the same as a first try's. To look at the output before leaving it would lose the place whenever the output

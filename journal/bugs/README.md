@@ -118,6 +118,7 @@ A new leader or a retry lost it. Jobs are now [stored first, and planned later](
 - [A clock's rate can swap two jobs across a takeover](clock-rate-across-leaders.md)
 - [A cluster deleted the marker of another cluster's job](marker-of-another-cluster.md)
 - [A command without an id took the turn of an interrupted job](rerun-took-an-old-turn.md)
+- [A command that waited replaced the result of a later rerun](rerun-lost-to-a-waiting-command.md)
 - [A job committed twice after an Iceberg table's data path changed](iceberg-data-path-changed.md)
 - [A job followed a turn that was about to be corrected](turn-not-yet-corrected.md)
 - [A job for one file ended as superseded, or failed, when it should have committed](file-job-superseded-wrongly.md)

@@ -14,6 +14,7 @@
 #include "cli/job_display.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
+#include "job/admission.h"
 #include "job/commit.h"
 #include "job/linked_output.h"
 #include "node/waiting_command.h"
@@ -146,9 +147,19 @@ bool IsSwitched(const std::string& out, const std::string& file) {
   return is_switched;
 }
 
-struct Switched {};
+// An interrupted job that this command took up loses by its old turn, and ends with the command's own.
+bool HasLostToAnEarlierJob(const JobSpec& spec, const JobStatus& accepted, const JobStatus& ending) {
+  if (ending.state() != JobStatus::SUPERSEDED || ending.submitted_us() <= accepted.submitted_us())
+    return false;
+  Pool pool;
+  return CheckOutput(*OpenStore(), {.spec = spec, .state_url = LocalStateUrl(spec)}, pool) <
+         ending.submitted_us();
+}
 
-// Empty if it was interrupted, which it has reported. Throws Switched if the job cannot end for that reason.
+// The command's rows are still to be written, by another job.
+struct BeginAgain {};
+
+// Empty if it was interrupted, which it has reported. Throws BeginAgain.
 std::optional<JobStatus> RunOnce(const JobSettings& settings, const std::string& out, WaitingCommand& command,
                                  Console& console) {
   Client client = StartInProcess(settings.spec, out, settings.machine, settings.cluster.patience_seconds);
@@ -157,10 +168,12 @@ std::optional<JobStatus> RunOnce(const JobSettings& settings, const std::string&
   try {
     status = Submit(client, settings.job_id, settings, command, console);
     StorePatience patience(settings);
-    return AwaitEnding(client, *status, console, [&](const JobStatus& latest) {
-      if (latest.has_store_fault() && IsSwitched(out, settings.spec.out())) throw Switched();
+    JobStatus ending = AwaitEnding(client, *status, console, [&](const JobStatus& latest) {
+      if (latest.has_store_fault() && IsSwitched(out, settings.spec.out())) throw BeginAgain();
       patience(latest);
     });
+    if (HasLostToAnEarlierJob(settings.spec, *status, ending)) throw BeginAgain();
+    return ending;
   } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch)
   }
   // This exit code says that the output is as it was, so a job that has begun to commit is seen to its end.
@@ -188,7 +201,7 @@ void RunInProcess(const JobSettings& asked, Console& console) {
     std::optional<JobStatus> ending;
     try {
       ending = RunOnce(settings, out, command, console);
-    } catch (const Switched&) {
+    } catch (const BeginAgain&) {
       continue;
     }
     if (!ending) return;

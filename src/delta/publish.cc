@@ -207,8 +207,9 @@ std::string NextEntry(const std::string& url, const State& state, const Json& lo
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != logged_metadata) entry += FormatAction("metaData", metadata);
-  entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1,
-                                          publication.partition_value}));
+  const int64_t turn = std::max(publication.submitted_us, publication.raised_us);
+  entry += FormatAction(
+      "txn", FormatTag({publication.job_id, turn, state.version + 1, publication.partition_value}));
 
   // A file whose deletion vector is new is removed, and added again.
   std::set<std::string> paths;

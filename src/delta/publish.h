@@ -49,6 +49,7 @@ struct NewFile {
 struct Publication {
   std::string job_id;
   int64_t submitted_us = 0;  // Orders the jobs that write one table.
+  int64_t raised_us = 0;     // If it is later, the log has it as the job's turn.
   int64_t pinned_version = -1;
   std::optional<int64_t>
       turn_version;  // Jobs up to it are earlier, whatever their times. By default the pinned one.

@@ -313,9 +313,9 @@ Error UsedIdError(const std::string& job_id) {
           "give this job its own --job-id"};
 }
 
-void CheckOutput(Store& store, const Submission& submission, Pool& store_pool) {
+int64_t CheckOutput(Store& store, const Submission& submission, Pool& store_pool) {
   const Plan plan = BlankPlan(submission);
-  OpenOutput(store, plan, store_pool)->Pin();
+  return OpenOutput(store, plan, store_pool)->Pin().latest_submitted_us;
 }
 
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id,
@@ -431,15 +431,19 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
     // must follow. With a shorter log, it waits for the rest.
     const bool is_file = plan.spec().single_file();
     const bool is_table = !is_file && !plan.spec().has_iceberg();
-    const bool is_latest = earlier.pinned_version() == of_output.version ||
-                           (is_file && earlier.submitted_us() == of_output.version);
-    if ((is_latest && !rivals.Follow(earlier)) ||
+    if ((earlier.pinned_version() == of_output.version && !rivals.Follow(earlier)) ||
         (is_table && earlier.pinned_version() > of_output.version)) {
       RequireRoomToGoOn(ledger, earlier, submission.machines);
+      Plan raised = earlier;
+      raised.set_submitted_us(submission.submitted_us);
+      const auto fault = FaultOf([&] { turn.Mark(raised, rivals); }, /*gives_up=*/true);
+      // A full disk must not stop a job that has reserved the room for its commit.
+      if (fault && !ledger.ReadOutcome(earlier)) throw Error(*fault);
       return Admission{.plan = earlier};
     }
     // It can no longer replace the file, and nobody else would delete what it left beside that.
-    if (is_file && of_output.Supersedes(earlier)) Retire(store, earlier, store_pool);
+    if (is_file && (of_output.Supersedes(earlier) || earlier.submitted_us() == of_output.version))
+      Retire(store, earlier, store_pool);
   }
   plan.set_min_workers(submission.min_workers);
   plan.set_is_tentative(!is_local);

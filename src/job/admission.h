@@ -10,7 +10,8 @@
 //   the write that replaces it. If it names another run of that id, the plan is no job, and is deleted.
 // - The marker comes before the plan, so later jobs see the turn of each accepted one, and `clean` spares it.
 // - An id has the turn of its first command. Until the plan has that, the leader's record of a try or the
-//   client's note does. A command without an id takes up an interrupted job only if no turn lies between.
+//   client's note does. A command without an id takes up an interrupted job only if no turn lies between,
+//   and raises its turn.
 // - A write that failed may still land. So a refusal or a cancel that could race with a draft first takes the
 //   id, with a job that has ended. See Forestall.
 #pragma once
@@ -49,8 +50,9 @@ Error UsedIdError(const std::string& job_id);
 // Bytes that such submits have in common.
 std::string EssenceOf(const JobSpec& spec);
 
-// Refuses at once a job that would wait for workers in vain. Writes nothing.
-void CheckOutput(Store& store, const Submission& submission, Pool& store_pool);
+// Refuses at once a job that would wait for workers in vain. Writes nothing. Returns the turn of the last job
+// that wrote those rows.
+int64_t CheckOutput(Store& store, const Submission& submission, Pool& store_pool);
 
 struct Admission {
   Plan plan;                        // The earlier one, if the job was submitted before.

@@ -12,6 +12,7 @@
 #include "job/linked_output.h"
 #include "job/output.h"
 #include "job/stored_parts.h"
+#include "job/turn.h"
 #include "job/verdicts.h"
 #include "plan/status.h"
 #include "store/url.h"
@@ -105,6 +106,11 @@ class Try {
   Outcome Sealed(Outcome outcome) const {
     outcome.set_format_version(FormatVersionOf(outcome));
     outcome.mutable_status()->set_run_id(JobRunOf(*plan_));
+    return outcome;
+  }
+
+  Outcome WithTurn(Outcome outcome) const {
+    outcome.mutable_status()->set_submitted_us(turn_.value());
     return outcome;
   }
 
@@ -247,7 +253,7 @@ class Try {
       case Move::kEndOffered:
         return verdict_.value().status();
       case Move::kEndSuperseded:
-        return Superseded(verdict_.value().status());
+        return Superseded(WithTurn(verdict_.value()).status());
       case Move::kEndVoided:
         return Abort().status();
       case Move::kEndByVerdict:
@@ -301,6 +307,7 @@ class Try {
     read_.history = Past::kNoAnswer;
     read_.parts = Parts::kUnchecked;
     if (!held_) Hold();
+    if (!turn_) turn_ = RaisedTurn(*held_, *plan_);
     if (!output_) output_ = OpenOutput(*held_, *plan_, pool_);
     read_.history = output_->ReadHistory();
   }
@@ -357,7 +364,7 @@ class Try {
     if (!sound && proposal_.status().has_failure()) throw ToError(proposal_.status().failure());
     // A cancel comes too late for a job that can still make them, and only a log can void that.
     if (!sound) throw read_.kind == ending::Kind::kTable ? WithdrawnError() : LostPartsError();
-    sound_ = std::move(*sound);
+    sound_ = WithTurn(std::move(*sound));
     const std::string earlier = std::exchange(staged_, ToJson(sound_));
     if (earlier.empty() || earlier == staged_)
       return output_->Stage(sound_, options_.now_us) ? Parts::kFit : Parts::kUnchecked;
@@ -450,6 +457,7 @@ class Try {
   std::shared_ptr<Store> held_;
   std::string target_;  // Where the output led then, if it is a link.
   std::unique_ptr<Output> output_;
+  std::optional<int64_t> turn_;  // See RaisedTurn.
 
   ending::Reading read_{
       .kind = KindOf(plan_->spec()), .outcome = Word::kNone, .is_witness = options_.is_witness};

@@ -236,7 +236,7 @@ class FileOutput : public Output {
  private:
   std::vector<Writer>::const_iterator FindOwn(const Footer& footer) const {
     return std::ranges::find_if(footer.jobs, [&, run = JobRunOf(plan_)](const Writer& writer) {
-      return writer.turn == plan_.submitted_us() && writer.run == run;
+      return writer.turn >= plan_.submitted_us() && writer.run == run;
     });
   }
 
@@ -271,8 +271,8 @@ class FileOutput : public Output {
     std::vector<std::string> parts;
     for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
     auto notes = NotesOf(plan_);
-    NoteWriters({plan_.submitted_us(), JobRunOf(plan_), DigestOf(plan_.spec()), KeepsRecords()}, read_.jobs,
-                notes);
+    NoteWriters({outcome.status().submitted_us(), JobRunOf(plan_), DigestOf(plan_.spec()), KeepsRecords()},
+                read_.jobs, notes);
     notes[kReportKey] = ToJson(report);
     uint64_t bytes = BytesOf(outcome);
     for (const auto& [key, note] : notes) bytes += note.size();

@@ -64,7 +64,7 @@ class IcebergOutput : public Output {
   void WriteVerdict(const Outcome& outcome) const override {
     IcebergProposal proposal;
     proposal.set_format_version(FormatVersionOf(proposal));
-    proposal.set_turn(plan_.submitted_us());
+    proposal.set_turn(std::max(plan_.submitted_us(), outcome.status().submitted_us()));
     if (WordOf(outcome) == ending::Word::kCommit) {
       RequireEncryption(plan_.spec().iceberg());
       *proposal.mutable_status() = outcome.status();

@@ -188,6 +188,7 @@ class TableOutput : public Output {
     if (plan_.spec().has_partition())
       publication.source_columns = WithoutStandInTypes(plan_, *arrow::schema({}))->fields();
     publication.now_ms = now_us / 1000;
+    publication.raised_us = status.submitted_us();
     publication.notes = NotesOf(plan_);
     publication.notes[kReportNote] = ToJson(status.report());
     if (plan_.state_url() != LocalStateUrl(plan_.spec()))

@@ -46,6 +46,12 @@ std::string ContentOfMarker(const Plan& draft, const RecordsName& records) {
   return records.ToString() + TurnLine(draft.submitted_us());
 }
 
+std::optional<int64_t> TurnIn(const std::string& content) {
+  const std::string line = content.substr(std::min(content.size(), content.rfind(kTurnLabel)));
+  const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
+  return line == TurnLine(turn) ? std::optional(turn) : std::nullopt;
+}
+
 // A second request could land after the job has ended, and bring the marker back.
 void PutMarker(Store& store, const Plan& draft, const RecordsName& records) {
   RequirePutIfAbsent(store, OwnFolder(draft), delta::kProbeName);
@@ -153,11 +159,14 @@ bool Rivals::Follow(const Plan& job) const {
 }
 
 Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker) {
-  const std::string content = store.Get(marker.url).value_or("");
-  const std::string line = content.substr(std::min(content.size(), content.rfind(kTurnLabel)));
-  const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
   const int64_t stamp = marker.modified_ms * 1000;
-  return {line == TurnLine(turn) ? turn : stamp, stamp, marker.url};
+  return {TurnIn(store.Get(marker.url).value_or("")).value_or(stamp), stamp, marker.url};
+}
+
+int64_t RaisedTurn(Store& store, const Plan& plan) {
+  std::string marker;
+  if (!IsNamed(plan)) FaultOf([&] { marker = store.Get(JobMarkerUrl(plan)).value_or(""); });
+  return std::max(plan.submitted_us(), TurnIn(marker).value_or(0));
 }
 
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,

@@ -5,6 +5,9 @@
 // its command began, whatever the clocks say. A turn is also no less than the time at which the command
 // began, by the clock of the output's store. That leaves room for a command that had to wait, which goes
 // before the jobs that clearly began after it.
+//
+// A command without an id may take up an interrupted job. It takes a new turn in that job's marker, with
+// which the rows are published. Whether they may be still goes by the plan's turn, which every process knows.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +47,9 @@ struct Rivals {
 std::string RunOfMarker(const std::string& url);
 // A marker that is damaged, or of an earlier release, has only its stamp.
 Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker);
+
+// With which the job's rows are published.
+int64_t RaisedTurn(Store& store, const Plan& plan);
 
 // Pins the output, and writes nothing. `queued` are jobs whose markers may not show their turns.
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,

@@ -2,10 +2,15 @@
 
 import json
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pyarrow.parquet as pq
 import pytest
+from defects import A_PART, Before, pausing_after
+from harness import wait_until
 from test_iceberg_output import (
     assert_no_orphans,
     at_next_commit,
@@ -14,6 +19,7 @@ from test_iceberg_output import (
     join,
     new_table,
     offer,
+    stopped,
 )
 
 import nearjoin
@@ -171,3 +177,25 @@ def test_a_job_that_0_4_0_committed_from_memory_is_known(monkeypatch, retry):
         queries = queries.take(list(reversed(range(len(queries)))))
     nearjoin.join(queries, "base.parquet", 1, out=table, job_id="night", base_id_column="id")
     assert history(table)[-1] == (1 if retry == "with other rows" else 2)
+
+
+@pytest.mark.parametrize("moment", [A_PART, "*/outcome.json"])
+def test_a_rerun_without_an_id_follows_a_command_that_waits(tmp_path, monkeypatch, moment):
+    def kill_at(pattern, folder, k, **options):
+        folder.mkdir()
+        with monkeypatch.context() as patch, ThreadPoolExecutor() as pool:
+            patch.setenv("LD_PRELOAD", str(pausing_after(pattern, folder)["LD_PRELOAD"]))
+            call = pool.submit(join, table, k, **options)
+            wait_until(lambda: stopped(psutil.Process().children()))
+            stopped(psutil.Process().children()).kill()
+            assert call.exception()
+
+    table = new_table()
+    kill_at(moment, tmp_path / "first", 1)
+    (plan,) = Path("lake").rglob("plan.json")
+    kill_at(Before("*/_clock.probe"), tmp_path / "waits", 2, job_id="night")
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+    assert join(table, 1).report["run_id"] == plan.parent.name
+    with pytest.raises(nearjoin.CancelledError):
+        join(table, 2, job_id="night")
+    assert history(table) == [1]

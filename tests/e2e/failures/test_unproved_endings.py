@@ -71,6 +71,22 @@ def test_nodes_that_have_all_lost_the_share_accept_no_job(
     assert (waiting.wait(60), len(read_rows(share / name))) == (0, 100)
 
 
+@needs_mounts
+@pytest.mark.parametrize("has", ["README", "empty/"])
+def test_a_client_may_have_a_folder_of_its_own_at_the_shares_path(
+    nearjoin, start_cluster, small_tables, tmp_path, has
+):
+    share = tmp_path / "share"
+    share.mkdir()
+    (share / has).mkdir() if has.endswith("/") else (share / has).touch()
+    cluster = start_cluster(1, *SMALL)
+    script = f'mount -t tmpfs own-disk {share}; touch {share}/monday.parquet; exec "$@"'
+    out = share / "tuesday/out.parquet"
+    launcher = ["unshare", "--mount", "sh", "-ec", script, "-"]
+    nearjoin.run("join", *small_tables, "-k", 1, "--out", out, "--cluster", cluster.file, launcher=launcher)
+    assert len(read_rows(out)) == 50
+
+
 @pytest.mark.parametrize("name", ["out", "out.parquet"])
 def test_clean_frees_the_parts_of_a_job_on_a_full_disk(nearjoin, small_tables, tmp_path, name):
     script = f"""

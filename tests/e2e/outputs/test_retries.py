@@ -175,6 +175,39 @@ def test_a_command_without_an_id_takes_no_earlier_turn(nearjoin, join, tmp_path,
     assert (between.wait(60), k_of(out)) == (SUPERSEDED, 1)
 
 
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("moment", ["part", "outcome", "verdict", "commit"])
+def test_nor_towards_a_command_that_still_waits(nearjoin, join, tmp_path, name, moment):
+    out = tmp_path / name
+    the_commit = "*/out.parquet" if out.suffix else defects.A_LOG_ENTRY
+    patterns = {"part": A_PART, "outcome": "*/outcome.json", "verdict": defects.THE_VERDICT}
+    killed_at(nearjoin, patterns.get(moment, the_commit), *join, out, "-k", 1)
+    (plan,) = tmp_path.rglob("plan.json")
+    waits = [*join, out, "-k", 2, "--job-id", "night"]
+    killed_at(nearjoin, Before("*/_clock.probe"), *waits)
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+
+    has_gone_on = nearjoin.json(*join, out, "-k", 1)["run_id"] == plan.parent.name
+    assert has_gone_on == (moment != "commit")
+    nearjoin.run(*waits, code=SUPERSEDED)
+    assert k_of(out) == 1
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
+@pytest.mark.parametrize("rival", ["earlier", "later"])
+def test_it_loses_only_to_a_later_command_that_commits_meanwhile(nearjoin, join, tmp_path, name, rival):
+    out = tmp_path / name
+    killed_at(nearjoin, A_PART, *join, out, "-k", 1)
+    waits = [*join, out, "-k", 2, "--job-id", "night"]
+    if rival == "earlier":
+        killed_at(nearjoin, Before("*/_clock.probe"), *waits)
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+    rerun = paused_after(nearjoin, A_PART, *join, out, "-k", 1)
+    nearjoin.run(*waits)
+    rerun.send_signal(signal.SIGCONT)
+    assert (rerun.wait(60), k_of(out)) == ((0, 1) if rival == "earlier" else (SUPERSEDED, 2))
+
+
 def test_it_goes_on_beside_the_job_of_another_partition(nearjoin, join, tmp_path):
     out = tmp_path / "out"
     killed_at(nearjoin, A_PART, *join, out, "--partition", "day=1")
