@@ -23,6 +23,8 @@ if(NEARJOIN_SANITIZE)
   add_compile_definitions(NDEBUG_SANITIZER)
 endif()
 
+# Otherwise a later package caches this, and the next configuration adds -pthread and rebuilds everything.
+set(THREADS_HAVE_PTHREAD_ARG FALSE)
 find_package(Arrow REQUIRED)
 find_package(ArrowCompute REQUIRED)
 find_package(Parquet REQUIRED)

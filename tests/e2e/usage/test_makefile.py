@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 
 import pytest
 from harness import REPOSITORY
@@ -89,3 +90,18 @@ def test_the_test_files_that_the_makefile_names_exist():
     files = [word for word in commands.split() if word.endswith(".py")]
     assert files
     assert [file for file in files if not (REPOSITORY / file).exists()] == []
+
+
+def test_a_second_configuration_changes_no_flag(tmp_path):
+    """Each new source file causes one, and a changed flag would compile everything again."""
+    settings = [
+        f"-DCMAKE_PREFIX_PATH={sys.prefix}",
+        "-DCMAKE_C_COMPILER=clang",
+        "-DCMAKE_CXX_COMPILER=clang++",
+    ]
+
+    def configure():
+        subprocess.run(["cmake", "-S", REPOSITORY, "-B", tmp_path, "-G", "Ninja", *settings], check=True)
+        return set((tmp_path / "compile_commands.json").read_text().split())
+
+    assert configure() ^ configure() == set()
