@@ -42,7 +42,8 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
     if (!spec.where().empty() && !Conditions().at(spec.where())(query, row, score)) return std::nullopt;
     return score;
   };
-  auto best = brute_force::Best(metric, base.size(), base.size(), score_of, [&](uint32_t a, uint32_t b) {
+  const size_t wanted = spec.distinct_on().empty() ? spec.k() : base.size();
+  auto best = brute_force::Best(metric, base.size(), wanted, score_of, [&](uint32_t a, uint32_t b) {
     return std::tie(base[a].id, a) < std::tie(base[b].id, b);
   });
   std::set<int64_t> keys;
