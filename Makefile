@@ -15,10 +15,15 @@ export PATH := $(ENV_DIR)/bin:$(PATH)
 export CCACHE_SLOPPINESS := pch_defines,time_macros
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: all configure demo dist wheel bench test sanitize sanitize-kernel lint format always
+.PHONY: all everything configure demo dist wheel bench lint format always
+.PHONY: test test-cpp test-python sanitize sanitize-build sanitize-kernel
 
 all: configure
 	cmake --build $(BUILD_DIR) --target nearjoin
+
+# The program, the tests and the benchmarks.
+everything: configure
+	cmake --build $(BUILD_DIR)
 
 # The script compares contents, since a fresh clone's environment.yml is newer than any environment.
 $(ENV_DIR)/.ready: always
@@ -55,16 +60,21 @@ $(PEERS_DIR)/.ready: bench/requirements.txt | $(ENV_DIR)/.ready
 bench: all $(PEERS_DIR)/.ready
 	CONDA=$(CONDA) $(PEERS_DIR)/bin/python -m bench $(BENCH) --binary $(BUILD_DIR)/bin/nearjoin
 
-test: configure
-	cmake --build $(BUILD_DIR)
+test: test-cpp test-python
+
+test-cpp: everything
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
+
+test-python: everything
 	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8 --dist worksteal
 
 SANITIZED_TESTS = $(wildcard $(patsubst %,tests/e2e/*/test_%.py,join join_options approx index_build index_refresh recovery)) faults
 
-sanitize-kernel:
+sanitize-build:
 	$(MAKE) configure BUILD_DIR=build-asan SANITIZE=address,undefined
 	cmake --build build-asan --target nearjoin kernel_test
+
+sanitize-kernel: sanitize-build
 	scripts/sanitize.sh build-asan kernel_test tests/e2e/joins/test_kernel_paths.py
 
 sanitize: sanitize-kernel
@@ -75,8 +85,7 @@ sanitize: sanitize-kernel
 
 CXX_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
-lint: configure
-	cmake --build $(BUILD_DIR)
+lint: everything
 	clang-format --dry-run --Werror $(CXX_FILES)
 	run-clang-tidy -quiet -p $(BUILD_DIR) $(abspath $(filter %.cc,$(CXX_FILES)))
 	ruff check .
