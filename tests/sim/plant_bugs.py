@@ -286,10 +286,10 @@ BUGS = [
         "coordinator-loses-keys",
     ),
     Bug(
-        "an elevator at which no line is ever overdue",
+        "an elevator that goes back to the stripe that it has just left",
         "src/cluster/worker/elevator.cc",
-        "    if (key.second == TileKey::HOME || key.second == TileKey::VISITOR)\n",
-        "    if (visited_.empty())\n",
+        "  last_turns_[stripe] = ++turns_;\n",
+        "  last_turns_[stripe] = --turns_;\n",
         TEXT_JOB,
     ),
 ]

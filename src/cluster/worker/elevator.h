@@ -4,16 +4,14 @@
 // A stop codes a stripe if need be, and brings its values from scratch into memory. A few queries on a coded
 // stripe need none, since they can fetch single values. Nor does a plan whose stripes are in memory.
 //
-// Tiles wait in a line for each stripe and standing. The elevator is idle, or opens a stripe, or stops there,
-// and takes the lines in this order:
-// 1. Tiles at home, since all others wait for their floors.
-// 2. Visitors of stripes that no other worker holds.
-// 3. Those of shared stripes, which other copies can take over. That evens out the end.
-// 4. Tiles that wait at other copies.
-// 5. Tiles that have no floors yet, once it has been idle for a while.
-// Among equals it stays, and then goes where tiles have waited longest. So the busier the holder, the more it
-// serves at each stop. A line of homes or visitors that has waited for two sweeps is overdue. However short
-// it is, it goes to the head of class 2, and stays in that class until it is empty.
+// Tiles wait in a line for each stripe and standing. Homes and visitors are due. The elevator sweeps: it
+// gives the turn to the stripe with due tiles whose last turn is the longest ago. A turn serves all due tiles
+// of the blocks that were known when it began, homes first. So the busier the holder, the more it serves at a
+// stop.
+//
+// - No due tile waits while another stripe has two turns, so every block moves, and the oldest with them.
+// - While none is due, it serves tiles that wait at other copies, which evens out the end.
+// - Tiles without floors come last, once it has been idle for a while.
 #pragma once
 
 #include <functional>
@@ -32,8 +30,6 @@ class Elevator {
   struct Line {
     std::set<Ticket> tickets;  // Never empty.
     uint64_t queries = 0;
-    uint64_t stops_waited = 0;
-    bool is_overdue = false;  // It stays so, though the sweep may grow.
   };
   using Lines = std::map<std::pair<uint32_t, TileKey::Standing>, Line>;
 
@@ -64,14 +60,30 @@ class Elevator {
     bool has_looked_ahead = false;
   };
 
+  struct Turn {
+    uint32_t stripe = 0;
+    TaskId last_block;
+  };
+
+  // Lower is sooner.
+  struct Place {
+    enum Claim { kHasTurn, kAwaitsTurn, kSpare, kFloorless } claim;
+    uint64_t last_turn = 0;
+    bool is_visitor = false;
+    bool needs_stop = false;
+    int64_t fewness = 0;
+
+    auto operator<=>(const Place&) const = default;
+  };
+
   struct Choice {
-    std::tuple<int, bool, bool, bool, bool, double> place;
+    Place place;
     const Line* line;
     std::shared_ptr<const StripeLog> stripe;
-    bool needs_stop;
   };
 
   Choice Weigh(const Line& line, std::shared_ptr<const StripeLog> stripe) const;
+  void GiveTurn(uint32_t stripe);
   void GoTo(const Choice& choice);
   // Starts the disk on the likely next stop.
   void LookAhead(const std::shared_ptr<const StripeLog>& next);
@@ -81,7 +93,10 @@ class Elevator {
   Hooks hooks_;
   Lines lines_;
   std::optional<Stop> stop_;
-  std::set<uint32_t> visited_;
+  std::optional<Turn> turn_;
+  uint64_t turns_ = 0;
+  std::map<uint32_t, uint64_t> last_turns_;  // By stripe.
+  TaskId last_block_;                        // Of all tickets so far.
   bool goes_without_floors_ = false;
   Scope scope_{context_.runtime};
 };

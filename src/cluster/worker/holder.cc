@@ -1,5 +1,7 @@
 #include "cluster/worker/holder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 #include <utility>
 
@@ -35,6 +37,16 @@ constexpr double kLongestSharedTileBatchSeconds = 0.5;
 double ShareOfRoom(double room, size_t tiles) { return std::floor(room / tiles * 0x1p20) * 0x1p-20; }
 
 }  // namespace
+
+Holder::~Holder() {
+  if (account_.stops == 0) return;
+  spdlog::info(
+      "made {} stops in {:.1f} s, read {} parked tiles in {:.1f} s, and claimed {} tiles, of which {} came "
+      "late; "
+      "the longest wait of a tile was {:.1f} s",
+      account_.stops, account_.stop_seconds, account_.parked_tiles, account_.inbox_seconds,
+      account_.claimed_tiles, account_.late_tiles, account_.longest_wait);
+}
 
 void Holder::Follow(const Orders& orders) {
   if (!orders.stands_by()) Hold(orders.holdings());
@@ -239,6 +251,7 @@ bool Holder::ClaimOffers(bool shared) {
 bool Holder::Claim(std::vector<Ticket> tile_batch) {
   if (ShareOutRoom(tile_batch) > RoomLeft()) return false;
   TellOwners(context_.peers, &PeerMessage::mutable_claim, tile_batch);
+  account_.claimed_tiles += tile_batch.size();
   for (const Ticket& ticket : tile_batch) {
     Forget(ticket);
     claimed_[ticket] = {context_.runtime.Now(), StripeAt(ticket.stripe)};
@@ -250,6 +263,7 @@ bool Holder::Serve(const Elevator::Line& line) {
   const Ticket& first = *line.tickets.begin();
   // Their own holder begins at the other end.
   if (first.standing == TileKey::SPARE) return Claim({*line.tickets.rbegin()});
+  account_.longest_wait = std::max(account_.longest_wait, context_.runtime.Now() - first.offered_at);
   if (!first.is_parked) return Claim({first});
   // The plan has room for the queries of one span, and joining copies them.
   const auto& probing = loading_.relay.broadcasts().probing;
@@ -300,6 +314,7 @@ void Holder::ScoreParked(std::vector<Ticket> tickets) {
     return inputs.size() == before;
   });
   if (tickets.empty()) return;
+  account_.parked_tiles += tickets.size();
   for (Ticket& ticket : tickets) {
     // However small it is, so that the tiles that come meanwhile are joined.
     ticket.room = ShareOfRoom(1, tickets.size());
@@ -315,7 +330,8 @@ void Holder::ScoreParked(std::vector<Ticket> tickets) {
   if (!context_.layout().inbox_on_scratch()) return score(join);
   scope_.Try(
       Scope::Lane::kStore, 0, join,
-      [score](TileInput read) {
+      [this, score, began = context_.runtime.Now()](TileInput read) {
+        account_.inbox_seconds += context_.runtime.Now() - began;
         score([input = std::make_shared<TileInput>(std::move(read))] { return std::move(*input); });
       },
       [this, score](const Error& error) {
@@ -340,6 +356,8 @@ void Holder::OnTileBatch(const Address& owner, TileBatch tile_batch) {
       waited = context_.runtime.Now() - claim->second.at;
       if (!stripe) stripe = claim->second.stripe;
       ticket = claim->first;
+    } else if (!is_unasked) {
+      ++account_.late_tiles;
     }
     Forget(ticket);
   }

@@ -41,6 +41,8 @@ class Holder : public Duty {
         kept_(std::move(kept)),
         owner_of_(std::move(owner_of)),
         loading_(context, relay, [this] { return !claimed_.empty(); }) {}
+  // Logs its Account, if it has made stops.
+  ~Holder() override;
 
   void Follow(const Orders& orders) override;
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
@@ -64,6 +66,17 @@ class Holder : public Duty {
 
     double seconds = 0;
     double queries = 0;
+  };
+
+  // Where its time went besides the searches. No choice rests on it.
+  struct Account {
+    uint64_t stops = 0;
+    double stop_seconds = 0;
+    uint64_t parked_tiles = 0;
+    double inbox_seconds = 0;
+    uint64_t claimed_tiles = 0;
+    uint64_t late_tiles = 0;  // They came after their claims had lapsed.
+    double longest_wait = 0;  // Of a tile that was due.
   };
 
   struct Claimed {
@@ -117,6 +130,8 @@ class Holder : public Duty {
                      {std::bind_front(&Holder::StripeAt, this),
                       [this](double seconds) {
                         stop_seconds_.Add(seconds);
+                        ++account_.stops;
+                        account_.stop_seconds += seconds;
                         if (running_.empty())
                           busy_seconds_ += std::min(seconds, context_.runtime.Now() - idle_since_);
                         idle_since_ = context_.runtime.Now();
@@ -127,6 +142,7 @@ class Holder : public Duty {
                  for (Ticket& ticket : tickets) Queue(std::move(ticket));
                  ClaimMore();
                }};
+  Account account_;
   std::set<Ticket> offers_;
   std::map<Ticket, Claimed> claimed_;
   Latency claim_latency_;

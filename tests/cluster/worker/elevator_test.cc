@@ -8,8 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::ElementsAreArray;
 
-// Each of three stripes has all eight rows eight times. Two queries are worth a stop, and 16 are worth
-// leaving one. The last stripe is shared.
+// Each of three stripes has all eight rows eight times. Two queries are worth a stop.
 class ElevatorTest : public Trio {
  protected:
   ElevatorTest() {
@@ -28,23 +27,16 @@ class ElevatorTest : public Trio {
                             ->BuildStripe(nullptr, {}, stripe,
                                           std::vector(8, context.work->HoldOnScratch(AsSlices(rows), {})))
                             .stripe);
-    Routes routes;
-    RouteChange& change = *routes.add_changes();
-    change.add_joined("holder");
-    change.add_joined("other");
-    change.add_holders()->set_stripe(2);
-    change.mutable_holders(0)->add_workers(0);
-    change.mutable_holders(0)->add_workers(1);
-    context.peers.route_log().Receive("leader", routes);
   }
 
-  void Offer(uint32_t stripe, uint32_t queries, TileKey::Standing standing = TileKey::VISITOR) {
+  void Offer(uint32_t stripe, uint32_t queries, TileKey::Standing standing = TileKey::VISITOR,
+             uint32_t block = 0) {
     TileKey key;
     key.set_stripe(stripe);
     key.set_visit(++offered);
     key.set_queries(queries);
     key.set_standing(standing);
-    Ticket ticket("owner", {}, key);
+    Ticket ticket("owner", TaskId{.index = block}.ToProto(), key);
     ticket.offered_at = runtime.Now();
     runtime.Advance(0.01);
     elevator->Add(ticket);
@@ -67,7 +59,7 @@ class ElevatorTest : public Trio {
     return served;
   }
 
-  // Meanwhile a tile that is worth leaving for always waits, at each of the lone stripes in turn.
+  // Meanwhile a large tile always waits, at each of the first two stripes in turn.
   std::vector<uint64_t> ServeAmidATrickle(size_t tiles) {
     std::vector<uint64_t> served;
     for (uint32_t next = 0; served.size() < tiles; served.push_back(Serve().value())) {
@@ -132,32 +124,50 @@ TEST_F(ElevatorTest, ItStaysWhileTilesWaitAndLeavesOnlyOnceTheyHaveEnded) {
   EXPECT_EQ(stops, 2);
 }
 
-TEST_F(ElevatorTest, HomesComeFirstThenLoneStripesThenSharedOnesThenThoseOfOtherCopies) {
+TEST_F(ElevatorTest, HomesComeFirstAtAStopAndTilesOfOtherCopiesLastOfAll) {
   Offer(2, 16, TileKey::SPARE);
   Offer(2, 16);
   Offer(0, 16);
   Offer(0, 16, TileKey::HOME);
   Offer(2, 16, TileKey::HOME);
-  EXPECT_THAT(ServeAll(), ElementsAre(4, 5, 3, 2, 1));
+  EXPECT_THAT(ServeAll(), ElementsAre(4, 3, 5, 2, 1));
 }
 
-TEST_F(ElevatorTest, AFewTilesThatNeedAStopDoNotCallItAwayFromASharedStripe) {
-  Offer(2, 16);
-  Offer(2, 16);
+TEST_F(ElevatorTest, LargerTilesDoNotCallItAwayFromAStop) {
+  Offer(2, 2);
+  Offer(2, 2);
   EXPECT_EQ(Serve(), 1);
-  Offer(0, 2);
+  Offer(0, 16, TileKey::HOME);
   EXPECT_THAT(ServeAll(), ElementsAre(2, 3));
 }
 
-TEST_F(ElevatorTest, ASharedStripeGetsAWholeStopThoughTilesKeepComingForLoneOnes) {
-  Offer(2, 16);
-  Offer(2, 16);
-  EXPECT_THAT(ServeAmidATrickle(9), ElementsAre(3, 4, 5, 6, 7, 1, 2, 8, 9));
+TEST_F(ElevatorTest, AFewTilesGetTheirStopInTheFirstSweepThoughManyKeepComingForOtherStripes) {
+  Offer(2, 2);
+  EXPECT_THAT(ServeAmidATrickle(5), ElementsAre(2, 3, 1, 4, 5));
 }
 
-TEST_F(ElevatorTest, AFewTilesGetAStopThoughManyKeepComingForOtherStripes) {
-  Offer(2, 2);
-  EXPECT_THAT(ServeAmidATrickle(7), ElementsAre(2, 3, 4, 5, 6, 1, 7));
+TEST_F(ElevatorTest, NewBlocksAtAHotStripeDoNotHoldItWhileAnOlderOneWaitsElsewhere) {
+  Offer(0, 16);
+  Offer(1, 2);
+  EXPECT_EQ(Serve(), 1);
+  Offer(0, 16, TileKey::VISITOR, /*block=*/1);
+  EXPECT_THAT(ServeAll(), ElementsAre(2, 3));
+}
+
+TEST_F(ElevatorTest, NoDueTileWaitsWhileAnotherStripeHasTwoStops) {
+  std::mt19937 random(1);
+  std::map<uint64_t, int> waiting;  // The stops before each tile came.
+  for (uint32_t block = 0; block < 300; ++block) {
+    for (uint32_t more = random() % 3; more > 0 || waiting.empty(); more -= more > 0 ? 1 : 0) {
+      const auto standing = random() % 4 == 0 ? TileKey::HOME : TileKey::VISITOR;
+      const uint32_t stripe = random() % 3;
+      Offer(stripe, 2 + random() % 30, standing, block);
+      waiting[offered] = stops;
+    }
+    const auto served = waiting.extract(Serve().value());
+    ASSERT_LE(stops - served.mapped(), std::ssize(stripes)) << block;
+  }
+  EXPECT_GT(stops, 30);
 }
 
 TEST_F(ElevatorTest, TilesOfOtherCopiesStayLastHoweverLongTheyWait) {
