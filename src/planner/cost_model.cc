@@ -13,6 +13,7 @@
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
 #include "partition/training_steps.h"
+#include "plan/spec.h"
 #include "planner/block_sizing.h"
 #include "planner/streaming.h"
 #include "planner/table_placing.h"
@@ -80,6 +81,12 @@ constexpr double kNetworkRegret = 0.5;
 // A block's queries are neighbours, so together they visit only some times more stripes than one of them.
 constexpr double kProbedTilesPerStripe = 2.5;
 constexpr double kProbedTilesPerVisit = 10;
+// Probes that no cluster holds together scatter, and a block's queries then have few stripes in common. Each
+// tile is cheap, since an elevator joins them. See journal/cheaper-tiles.md.
+constexpr double kScatteringPower = 1.0 / 3;  // Of the lists in a stripe: so many probes share a visit.
+constexpr double kScatteredTilesPerVisit = 50;
+constexpr double kScatteredTilesPerStripe = 2;
+constexpr double kJoinedTile = 0.4e-3;
 constexpr uint32_t kTilesInFlight = 64;  // Of all of an owner's blocks.
 constexpr double kSurroundingProbes = 8;
 constexpr double kLongTileSeconds = 0.75;
@@ -281,17 +288,49 @@ class Model {
     return (shape_.lists > 0 ? 3 : shape_.has_keys ? 1 : 2) + (shape_.carries_base_columns ? 1 : 0);
   }
 
+  // 0 for the probes of clear clusters, and 1 from twice as many on.
+  double Scattering() const {
+    if (shape_.lists == 0) return 0;
+    return std::clamp(shape_.probes / ExpectedProbes(JobSpec(), shape_.lists, /*likely_probes=*/0) - 1, 0.0,
+                      1.0);
+  }
+
+  double RegionsProbed(double regions) const {
+    const double near = shape_.RegionsProbed(regions);
+    const double drawn = shape_.probes / std::pow(std::max(1.0, shape_.lists / regions), kScatteringPower);
+    return std::lerp(near, std::max(near, -regions * std::expm1(-drawn / regions)), Scattering());
+  }
+
   // The stripes that one query goes to.
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
-    return shape_.RegionsProbed(AllStripes(layout));
+    return RegionsProbed(AllStripes(layout));
   }
 
-  double TilesOfBlock(const Layout& layout) const {
-    if (shape_.lists == 0 || !layout.exchanges_base())
-      return std::min(AllStripes(layout), 4 * Visits(layout));
-    return std::min(kProbedTilesPerStripe * AllStripes(layout), kProbedTilesPerVisit * Visits(layout));
+  double TileSecondsOfBlock(const Layout& layout) const {
+    const double stripes = AllStripes(layout);
+    const double visits = Visits(layout);
+    if (shape_.lists == 0 || !layout.exchanges_base()) return std::min(stripes, 4 * visits) * kTileMessages;
+    return std::lerp(
+        std::min(kProbedTilesPerStripe * stripes, kProbedTilesPerVisit * visits) * kTileMessages,
+        std::min(kScatteredTilesPerStripe * stripes, kScatteredTilesPerVisit * visits) * kJoinedTile,
+        layout.has_elevator() ? Scattering() : 0);
+  }
+
+  // Of the visits to an elevator: those for which the inboxes have room.
+  double ParkedShare(const Layout& layout, uint32_t workers) const {
+    const double open = std::min(static_cast<double>(layout.blocks_per_worker()) * layout.block_rows(),
+                                 static_cast<double>(shape_.queries) / workers);
+    return std::min(
+        1.0, static_cast<double>(layout.inbox_bytes()) / (1 + open * Visits(layout) * shape_.query_bytes()));
+  }
+
+  // Parked visits to one holder share a journey. Each other visit has its own.
+  double JourneysToElevators(const Layout& layout, uint32_t workers) const {
+    const double holders =
+        RegionsProbed(std::min(AllStripes(layout), std::lerp(kRegionsOfHolder, 1, Scattering()) * workers));
+    return std::lerp(Visits(layout), std::min<double>(workers, holders), ParkedShare(layout, workers));
   }
 
   // Candidates that a query brings back over all its stripes, in units of k.
@@ -303,13 +342,10 @@ class Model {
   double ShippedPerQuery(const Layout& layout, uint32_t workers) const {
     const double remote = 1 - static_cast<double>(layout.copies()) / workers;
     // Where a query meets every stripe, it goes to a holder once. Other holders take some of the tiles.
-    const double holders =
-        layout.has_elevator()
-            ? std::min<double>(workers,
-                               shape_.RegionsProbed(std::min(AllStripes(layout), kRegionsOfHolder * workers)))
-        : Visits(layout) < AllStripes(layout) ? Visits(layout)
-        : layout.copies() == 1                ? layout.passes() * workers
-                                              : Visits(layout) * 2 / 3;
+    const double holders = layout.has_elevator()                 ? JourneysToElevators(layout, workers)
+                           : Visits(layout) < AllStripes(layout) ? Visits(layout)
+                           : layout.copies() == 1                ? layout.passes() * workers
+                                                                 : Visits(layout) * 2 / 3;
     const double whole = kPackedShare * shape_.query_bytes() + shape_.exclusion_bytes();
     // Once an exact query has been home, it goes on as a sketch, of a byte for each value.
     const bool sketches =
@@ -329,8 +365,11 @@ class Model {
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
         (layout.passes() - 1) * (shape_.query_bytes() + 2 * neighbours * kCarriedCandidateBytes);
+    // A parked visit is written, and read.
+    const double parked =
+        layout.has_elevator() ? 2 * ParkedShare(layout, workers) * Visits(layout) * shape_.query_bytes() : 0;
     return scan * 2 * shape_.dims / speeds_.core_ops + ValueSeconds(layout, workers) +
-           carried * (workers > 1 ? kCarryPerByte : kLoneCarryPerByte) +
+           parked * kScratchPerByte + carried * (workers > 1 ? kCarryPerByte : kLoneCarryPerByte) +
            (Visits(layout) + thinning * shape_.probes / 8) * shape_.dims * kVisitPerValue +
            ShippedPerQuery(layout, workers) * kShipPerByte +
            neighbours * (Shuffle(layout) * kCandidate + kResultRow);
@@ -517,14 +556,13 @@ class Model {
     PredictLoading(workers, prediction);
 
     const double queries = shape_.like.unanswered * static_cast<double>(shape_.queries);
-    const double tiles = std::ceil(queries / layout.block_rows()) * TilesOfBlock(layout);
+    const double tile_seconds = std::ceil(queries / layout.block_rows()) * TileSecondsOfBlock(layout);
     const double tile_bytes = queries * ShippedPerQuery(layout, workers) / workers;
     const double writing = queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes * kWriteCost /
                            speeds_.store_bytes;
     prediction.scoring_seconds =
-        std::max(
-            {(queries * QuerySeconds(layout, workers) + tiles * kTileMessages) / workers / fleet_.threads(),
-             tile_bytes / speeds_.network_bytes, writing}) +
+        std::max({(queries * QuerySeconds(layout, workers) + tile_seconds) / workers / fleet_.threads(),
+                  tile_bytes / speeds_.network_bytes, writing}) +
         layout.passes() * (StepSeconds(workers) + (workers > 1 ? layout.tile_seconds() / 2 : 0));
     prediction.committing_seconds = kStepSeconds;
     prediction.memory_bytes = PeakBytes(memory_, layout, workers);
