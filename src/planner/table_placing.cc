@@ -311,12 +311,27 @@ struct Placer : MemoryBudget {
     return std::min<uint64_t>(ReadingBytes(layout), rows * CodeBytesPerRow(layout));
   }
 
+  // An inbox on scratch gives way to all else, but for the segments that are being written or read.
+  uint64_t FirmInboxBytes(uint64_t bytes) const {
+    return std::min(bytes, MemoryOfInbox(bytes, fleet.memory_bytes()));
+  }
+
+  // What is free while no worker is lost, and each has one copy of a busy stripe. `spare` is free after a
+  // loss.
+  uint64_t ScratchForInbox(const Layout& layout, uint32_t workers, uint64_t spare) const {
+    const uint64_t taken = RoomOfProducts(layout, workers).scratch +
+                           StripesAfterLoss(layout, workers) * StripeRows(layout) * shape.row_bytes();
+    const uint64_t free = fleet.scratch_bytes() - std::min(fleet.scratch_bytes(), taken);
+    return std::min(FirmInboxBytes(free) <= spare / 4 * 3 ? free : spare / 4 * 3,
+                    MostInboxBytes(fleet.memory_bytes()));
+  }
+
   // For an elevator's codes, and for the inbox.
   Room RoomOfSweeps(const Layout& layout) const {
     const uint64_t codes = layout.coded_rows() > 0 ? layout.coded_rows() * CodeBytesPerRow(layout) : 0;
     if (!layout.has_elevator() || fleet.workers() == 1) return {codes + layout.inbox_bytes()};
     return {codes + MemoryOfInbox(WantedInboxBytes(layout, fleet.workers()), fleet.memory_bytes()),
-            layout.inbox_bytes()};
+            FirmInboxBytes(layout.inbox_bytes())};
   }
 
   // A thread builds one stripe at a time, and so does a worker whose values are on scratch.
@@ -441,9 +456,8 @@ struct Placer : MemoryBudget {
     if (workers > 1 && layout.exchanges_base() && (layout.has_elevator() || HasEvenBlocks(shape))) {
       const Room spare = SpareRoom(layout, workers);
       const uint64_t wanted = WantedInboxBytes(layout, workers);
-      const uint64_t room = layout.has_elevator()
-                                ? std::min(spare.scratch / 4 * 3, MostInboxBytes(fleet.memory_bytes()))
-                                : spare.memory / 2;
+      const uint64_t room =
+          layout.has_elevator() ? ScratchForInbox(layout, workers, spare.scratch) : spare.memory / 2;
       // Coarse steps keep the layout of a like fleet the same.
       const uint64_t step = std::max<uint64_t>(1, std::bit_floor(room) / (layout.has_elevator() ? 8 : 1));
       layout.set_inbox_bytes(std::min(wanted, room / step * step));

@@ -67,6 +67,30 @@ uint64_t LongestOf(std::span<const Stretch> stretches) {
 
 void Scratch::CountCall(uint64_t bytes) { effort_bytes_ += std::max(bytes, kSeekBytes); }
 
+// The room is free before the lock is, so a writer that finds no spare file has seen all that they gave.
+bool Scratch::DiscardSpare() {
+  const std::lock_guard lock(mutex_);
+  if (spares_.empty()) return false;
+  spares_.erase(std::prev(spares_.end()));
+  return true;
+}
+
+SpareFile::SpareFile(Scratch& scratch, std::unique_ptr<ScratchFile> file) : scratch_(scratch) {
+  const std::lock_guard lock(scratch_.mutex_);
+  scratch_.spares_.emplace(number_ = scratch_.spares_made_++, std::move(file));
+}
+
+SpareFile::~SpareFile() {
+  const std::lock_guard lock(scratch_.mutex_);
+  scratch_.spares_.erase(number_);
+}
+
+std::shared_ptr<const ScratchFile> SpareFile::Get() const {
+  const std::lock_guard lock(scratch_.mutex_);
+  const auto found = scratch_.spares_.find(number_);
+  return found == scratch_.spares_.end() ? nullptr : found->second;
+}
+
 ScratchFile::CallBuffer::CallBuffer(Caching caching, uint64_t bytes) {
   if (caching == Caching::kUncached) {
     pages_.emplace(kHugePageBytes);
@@ -110,8 +134,10 @@ void ScratchFile::WritePending() {
   const std::string_view bytes(pending_->data(), std::exchange(pending_bytes_, 0));
   std::fill(pending_->data() + bytes.size(), pending_->data() + Padded(bytes.size()), '\0');
   written_ += bytes.size();
-  const uint64_t held = scratch_.held_bytes_ += bytes.size();
-  if (held > scratch_.most_bytes_) {
+  scratch_.held_bytes_ += bytes.size();
+  const auto is_full = [&] { return scratch_.held_bytes_ > scratch_.most_bytes_; };
+  while (is_full() && scratch_.DiscardSpare()) continue;
+  if (is_full()) {
     throw Error(
         ErrorKind::kInput,
         std::format("the {} MiB of scratch in {} are full", scratch_.most_bytes_ / kMiB, scratch_.name()),

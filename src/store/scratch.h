@@ -4,12 +4,15 @@
 //
 // - Files have no names, and end with their process. So no old disk is trusted, or needs cleaning.
 // - The checksums stay in memory, and every read checks them. So a bad disk gives no wrong row.
-// - No write passes `most_bytes`. Any error is this machine's, and has the kind kInput.
+// - No write passes `most_bytes`. One that would takes the room of spare files first.
+// - Any error is this machine's, and has the kind kInput.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +23,8 @@
 #include "store/disk.h"
 
 namespace nearjoin {
+
+class ScratchFile;
 
 class Scratch {
  public:
@@ -39,8 +44,12 @@ class Scratch {
   // Whether some thread is waiting for the disk.
   bool is_busy() const { return calls_ > 0; }
 
+  // Ends the newest spare file. False if there is none.
+  bool DiscardSpare();
+
  private:
   friend class ScratchFile;
+  friend class SpareFile;
 
   void CountCall(uint64_t bytes);
 
@@ -50,6 +59,9 @@ class Scratch {
   std::atomic<uint64_t> effort_bytes_ = 0;
   std::atomic<uint64_t> failed_reads_ = 0;
   std::atomic<uint32_t> calls_ = 0;
+  std::mutex mutex_;  // It guards the rest.
+  uint64_t spares_made_ = 0;
+  std::map<uint64_t, std::shared_ptr<const ScratchFile>> spares_;
 };
 
 // The page cache only costs time for bytes that it must drop before they are read again.
@@ -127,6 +139,21 @@ class ScratchFile {
   std::optional<CallBuffer> pending_;
   uint64_t pending_bytes_ = 0;
   std::vector<uint32_t> checksums_;  // By block.
+};
+
+// A finished file that stays only while no write needs its room. Any thread may use it.
+class SpareFile {
+ public:
+  SpareFile(Scratch& scratch, std::unique_ptr<ScratchFile> file);
+  ~SpareFile();
+  SpareFile(const SpareFile&) = delete;
+
+  // Null once it is discarded. The result keeps its room, so it is for one read.
+  std::shared_ptr<const ScratchFile> Get() const;
+
+ private:
+  Scratch& scratch_;
+  uint64_t number_;
 };
 
 }  // namespace nearjoin

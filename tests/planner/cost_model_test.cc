@@ -132,25 +132,30 @@ TEST(CostModel, TheFullJobOfTextKeepsItsElevatorAndGetsALargeInbox) {
   }
 }
 
-// The journal has what these jobs shipped: 5.7 GB from each worker of the first, and 8.8 GB of the second.
-TEST(CostModel, AVisitThatNoInboxTakesCostsAJourney) {
+Prediction TenthOfText(uint64_t scratch_mebibytes, uint32_t stripes = 0) {
   Fleet fleet = FleetOf(120, 1, 950);
-  fleet.set_scratch_bytes(6144 * kMiB);
+  fleet.set_scratch_bytes(scratch_mebibytes * kMiB);
   JobShape text = ProbingShape(12'000'000, 150'000'000, 256, 20);
   text.lists = 40'000;
   text.probes = 200;
   text.seeks = true;
-  Tuning as_it_ran;
-  as_it_ran.set_stripes(1560);
-  const Prediction measured = Predict(text, fleet, as_it_ran);
-  EXPECT_NEAR(measured.network_bytes, 5.7e9, 1.2e9);
-  EXPECT_LT(Predict(text, fleet, {}).layout.stripes(), measured.layout.stripes());
+  Tuning tuning;
+  tuning.set_stripes(stripes);
+  return Predict(text, fleet, tuning);
+}
 
-  fleet = FleetOf(356, 1, 3187);
-  fleet.set_scratch_bytes(19'297 * kMiB);
-  JobShape clusters = ProbingShape(120'000'000, 1'500'000'000, 256, 20);
-  clusters.probes = 62;
-  EXPECT_NEAR(Predict(clusters, fleet, {}).network_bytes, 8.8e9, 1.5e9);
+TEST(CostModel, AVisitThatNoInboxTakesCostsAJourney) {
+  const Prediction tight = TenthOfText(4600, /*stripes=*/1560);
+  const Prediction roomy = TenthOfText(20'000, /*stripes=*/1560);
+  ASSERT_TRUE(tight.layout.has_elevator());
+  EXPECT_GT(tight.network_bytes, roomy.network_bytes / 10 * 11);
+  EXPECT_LT(TenthOfText(6144).layout.stripes(), 1560);
+}
+
+TEST(CostModel, AnInboxBorrowsTheScratchThatRepairsWouldNeed) {
+  const Prediction prediction = TenthOfText(6144);
+  EXPECT_LE(prediction.scratch_bytes, 6144 * kMiB);
+  EXPECT_GT(prediction.scratch_bytes + prediction.layout.inbox_bytes(), (6144 + 1024) * kMiB);
 }
 
 TEST(CostModel, AChunkJustShortOfHalfAFileGrowsAndCostsNoStripe) {

@@ -50,6 +50,7 @@ class SeededChooser final : public Chooser {
     // Wide codes rule out most of the kernel's other shortcuts, and long vectors are slow to rotate.
     if (name == "wide codes" || name == "widening" || (name == "rotation" && dims_ > 100)) return 0.15;
     if (name == "trusted quarter") return 0.55;
+    if (name == "keeping a segment") return 0.9;
     if (name == "sieve" || name == "probing" || name == "larger sample") return 0.95;
     if (name == "ending a join" || name == "waiting for floors") return 0.4;
     // Without one, caps cut many of the best rows.

@@ -485,9 +485,10 @@ Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) 
   if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
   const SmallTileBatches tile_batches(seed);
   Verdict verdict = Scenario(seed, trace, only).Run();
-  for (const char* way : {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles",
-                          "no floors", "raised floors", "returned tiles", "taking over", "deposited answers",
-                          "lost deposit", "lots of chunks", "full inbox", "dropped codes"}) {
+  for (const char* way :
+       {"early blocks", "rerouted blocks", "inbox", "inbox on scratch", "joined tiles", "no floors",
+        "raised floors", "returned tiles", "taking over", "deposited answers", "lost deposit",
+        "lots of chunks", "full inbox", "dropped codes", "discarded segment"}) {
     if (tile_batches.taken().contains(way)) verdict.endings.insert(verdict.endings.end(), way);
   }
   return verdict;

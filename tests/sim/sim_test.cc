@@ -30,7 +30,8 @@ TEST_F(Simulator, NoSeedBreaksAPromise) {
   for (const char* ending :
        {"COMMITTED", "FAILED", "CANCELLED", "RULE_FROM_A_QUARTER", "AMENDED", "early blocks",
         "rerouted blocks", "inbox on scratch", "joined tiles", "no floors", "raised floors", "returned tiles",
-        "taking over", "deposited answers", "lots of chunks", "full inbox", "dropped codes"}) {
+        "taking over", "deposited answers", "lots of chunks", "full inbox", "dropped codes",
+        "discarded segment"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
   }
 }

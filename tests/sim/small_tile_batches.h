@@ -19,6 +19,7 @@ class SmallTileBatches final : ThreadChooser {
 
  private:
   bool Choose(std::string_view name, Scope /*scope*/, bool usual) override {
+    if (name == "keeping a segment") return Draw(name) % 4 > 0 || Hash(++segments_, seed_) % 3 > 0;
     return name == "waiting for floors" ? Draw(name) % 4 > 0 : usual;
   }
   uint64_t Size(std::string_view name, uint64_t /*least*/, uint64_t usual) override {
@@ -35,6 +36,7 @@ class SmallTileBatches final : ThreadChooser {
   uint64_t Draw(std::string_view name) const { return Hash(name, seed_); }
 
   uint64_t seed_;
+  uint64_t segments_ = 0;
   std::set<std::string, std::less<>> taken_;
 };
 

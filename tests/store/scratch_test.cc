@@ -202,5 +202,26 @@ TEST(Scratch, AFolderThatIsGoneIsNamed) {
   EXPECT_THAT([&] { const ScratchFile file(scratch); }, Fails(ErrorKind::kInput, "/no/such/folder"));
 }
 
+TEST(Scratch, AWriteThatLacksRoomTakesThatOfTheNewestSpareFiles) {
+  Scratch scratch(std::make_unique<MemoryDisk>(), 4 * kMiB);
+  const auto write = [&](uint64_t bytes) {
+    auto file = std::make_unique<ScratchFile>(scratch);
+    file->Append(std::string(bytes, 'x'));
+    file->Finish();
+    return file;
+  };
+  const SpareFile oldest(scratch, write(kMiB));
+  const SpareFile middle(scratch, write(kMiB));
+  const SpareFile newest(scratch, write(kMiB));
+  const auto firm = write(2 * kMiB + 1);
+  EXPECT_NE(oldest.Get(), nullptr);
+  EXPECT_EQ(middle.Get(), nullptr);
+  EXPECT_EQ(newest.Get(), nullptr);
+  EXPECT_EQ(scratch.held_bytes(), 3 * kMiB + 1);
+  EXPECT_THAT([&] { write(2 * kMiB); }, Fails(ErrorKind::kInput));
+  EXPECT_EQ(scratch.held_bytes(), firm->size());
+  EXPECT_EQ(scratch.failed_reads(), 0);
+}
+
 }  // namespace
 }  // namespace nearjoin

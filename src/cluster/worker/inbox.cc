@@ -191,11 +191,12 @@ void Inbox::Flush() {
         for (const auto& waiting : stretches)
           waiting->stretch = {.segment = segment, .place = waiting->stretch.place};
         segments_.push_back(segment);
+        if (!Pays("keeping a segment", true)) context_.runtime.scratch().DiscardSpare();
         is_writing_ = false;
         busy_bytes_ -= bytes;
         Flush();
       },
-      std::bind_front(&Inbox::NoteFailure, this));
+      std::bind_front(&Inbox::Fail, this));
 }
 
 void Inbox::OnFloors(TileBatchFloors floors) {
@@ -217,6 +218,10 @@ ParkedTile Inbox::Take(const Ticket& ticket) {
 }
 
 void Inbox::NoteFailure(const Error& error) {
+  if (error.kind() != ErrorKind::kUnavailable) Fail(error);
+}
+
+void Inbox::Fail(const Error& error) {
   if (!std::exchange(has_failed_, true)) spdlog::warn("this worker parks no more tiles: {}", error.what());
 }
 

@@ -37,7 +37,7 @@ class Inbox {
   // Removes a tile that is parked.
   ParkedTile Take(const Ticket& ticket);
   void Drop(const Ticket& ticket) { tiles_.erase(ticket); }
-  // It then takes no more tile batches.
+  // Of a read. Unless it is only that of a discarded segment, it then takes no more tile batches.
   void NoteFailure(const Error& error);
   void Tidy();
 
@@ -89,6 +89,7 @@ class Inbox {
   // Those that are still wanted, and their bytes.
   std::pair<std::vector<std::shared_ptr<Waiting>>, uint64_t> Unwritten() const;
   void Flush();
+  void Fail(const Error& error);
 
   JobContext& context_;
   OnParked on_parked_;

@@ -1,5 +1,6 @@
 #include "cluster/worker/segment.h"
 
+#include "base/choices.h"
 #include "base/error.h"
 #include "exchange/plain_rows.h"
 #include "exchange/scratch_rows.h"
@@ -8,8 +9,7 @@
 namespace nearjoin {
 
 Segment::Segment(Scratch& scratch, std::span<const RowSlice> pieces, const Ragged<uint32_t>& runs)
-    : file_(scratch, Caching::kUncached),
-      vector_field_(pieces.front().batch->schema()->field(0)),
+    : vector_field_(pieces.front().batch->schema()->field(0)),
       vector_bytes_(VectorBytesOf(*pieces.front().batch)) {
   std::vector<const char*> starts;
   for (const auto& [batch, first, count] : pieces) {
@@ -20,27 +20,33 @@ Segment::Segment(Scratch& scratch, std::span<const RowSlice> pieces, const Ragge
   }
   Pool this_thread;
   const Batch others = JoinSlices(pieces, this_thread, /*first_column=*/1);
+  auto file = std::make_unique<ScratchFile>(scratch, Caching::kUncached);
   std::string bytes;
   for (size_t run = 0; run < runs.size(); ++run) {
     const std::span<const uint32_t> rows = runs[run];
     bytes.clear();
     WireRows(Pick(others, {rows.begin(), rows.end()})).AppendTo(bytes);
-    runs_.push_back({file_.size(), file_.size() + bytes.size()});
-    file_.Append(bytes);
+    runs_.push_back({file->size(), file->size() + bytes.size()});
+    file->Append(bytes);
     VisitRows(
         rows, vector_bytes_, [&](uint32_t row) { return starts[row]; },
-        [&](const char* row) { file_.Append({row, vector_bytes_}); });
+        [&](const char* row) { file->Append({row, vector_bytes_}); });
   }
-  file_.Finish();
+  file->Finish();
+  bytes_ = file->size();
+  file_.emplace(scratch, std::move(file));
 }
 
 void Segment::Read(std::span<const Wanted> wanted) const {
+  const std::shared_ptr<const ScratchFile> file = file_->Get();
+  NoteShortcut("discarded segment", file == nullptr);
+  if (!file) throw Error(ErrorKind::kUnavailable, "parked tiles have given way to other rows");
   const Run& run = runs_.at(wanted.front().place.run);
   std::string bytes(run.vectors - run.others, '\0');
   std::vector<ScratchFile::Extent> extents{{run.others, bytes}};
   for (const auto& [place, vectors, others] : wanted)
     extents.push_back({run.vectors + place.first * vector_bytes_, {vectors, place.count * vector_bytes_}});
-  file_.Read(extents);
+  file->Read(extents);
 
   const Batch all = WireRows::Read(std::move(bytes));
   std::vector<RowSlice> slices;

@@ -114,6 +114,17 @@ TEST_F(ParkingTest, QueriesComeBackFromScratch) {
   EXPECT_EQ(ScratchOf("a").held_bytes(), before);
 }
 
+TEST_F(ParkingTest, TilesWhoseSegmentsHaveGivenWayAreSentAgain) {
+  plan.mutable_layout()->set_inbox_on_scratch(true);
+  Begin();
+  const Letter home = DeliverAllBut("result").at(0);
+  while (ScratchOf("a").DiscardSpare()) continue;
+  Deliver(home);
+  EXPECT_EQ(ReceiptWithin(1).counters().tiles(), 3);
+  EXPECT_THAT(shortcuts, Contains("discarded segment"));
+  EXPECT_THAT(seen, Contains("tile_batch from owner to a"));
+}
+
 TEST_F(ParkingTest, AnIdleHolderGoesOnWithoutFloors) {
   Begin();
   const std::vector<Letter> home = DeliverAllBut("result");
