@@ -194,5 +194,6 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [What the judges excuse](excuses-of-the-judges.md) (the allowances in the simulator and the fault test)
 - [Planting the worst bugs again](planting-the-worst-bugs-again.md) (whether those two would catch them)
 - [What the fixes cost together](cost-of-the-fixes.md)
+- [The checks on eight cores](checks-on-eight-cores.md) (what each stage of CI costs)
 - [Verifying the full job](verify-at-scale.md)
 - [Leads that nobody has followed](open-leads.md)

@@ -564,6 +564,7 @@ The job itself was right.
 
 Some of these were false alarms.
 
+- [A new source file made everything compile again](second-configuration-rebuilt-everything.md)
 - [Checks had become weaker](checks-that-became-weaker.md)
 - [Python's temporary folders leaked rows, or went too soon](python-temporary-folders.md)
 - [Races in the project's own tests](races-in-the-tests.md)
