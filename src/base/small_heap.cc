@@ -135,8 +135,10 @@ void SmallHeap::Free(void* object) {
     Return(share, object);
     return Leave(share);
   }
-  NextOf(object) = share.left.load();
-  while (!share.left.compare_exchange_weak(NextOf(object), object)) continue;
+  void* next = share.left.load();
+  do {
+    NextOf(object) = next;
+  } while (!share.left.compare_exchange_weak(next, object));
 }
 
 void SmallHeap::Return(Share& share, void* object) {

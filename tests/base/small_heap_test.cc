@@ -70,6 +70,7 @@ TEST(SmallHeap, ThreadsFreeEachOthersObjectsAndLoseNone) {
   };
   std::array<std::atomic<char*>, 512> places{};
   std::vector<std::jthread> threads;
+  threads.reserve(4);
   for (int seed = 0; seed < 4; ++seed) {
     threads.emplace_back([&, seed] {
       std::mt19937 random(seed);

@@ -202,9 +202,10 @@ void Scramble(size_t stride, float* points, size_t count) {
                       length / kWidestVector);
     }
   };
-  constexpr size_t kMostHeld = HWY_MAX_BYTES >= sizeof(Sixteen) ? 16 : 4;
-  length >= kMostHeld* kWidestVector ? transform.template operator()<kMostHeld>()
-                                     : transform.template operator()<4>();
+  constexpr size_t kMostHeld = 16;
+  if (HWY_MAX_BYTES >= sizeof(Sixteen) && length / kWidestVector >= kMostHeld)
+    return transform.template operator()<kMostHeld>();
+  transform.template operator()<4>();
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
