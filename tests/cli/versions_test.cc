@@ -86,7 +86,7 @@ void ExpectKnown(std::string_view name, uint32_t version, const Definitions& def
       {"EndedJob 4", 0xcce63727},
       {"History 4", 0x8915969c},
       {"IcebergProposal 4", 0x70fb0649},
-      {"messages 10", 0x86ad6d37},
+      {"messages 10", 0x0d0d4fee},
   };
   uint64_t hash = 0;
   for (const std::string& text : definitions | std::views::values) hash = Hash(text, hash);

@@ -1,9 +1,6 @@
 """A fault should cost little more than what it has destroyed."""
 
-import time
-
 import defects
-import psutil
 import pytest
 from open_bugs import NIGHT, await_workers, has_scored, known_issue, setting_up, status_after, submit
 from oracle import make_table, write_inputs
@@ -22,10 +19,10 @@ def elevator_join(tmp_path_factory):
     return ["join", *tables, "--approx", "-k", 10, "--calibrate-on", "quarter", "--min-workers", 4]
 
 
-def small_workers(start_cluster, scratch, memory="150M"):
+def small_workers(start_cluster, scratch):
     scratch.mkdir(exist_ok=True)
     return start_cluster(
-        4, "--threads", 1, "--memory", memory, "--scratch", scratch, "--scratch-size", "700M"
+        4, "--threads", 1, "--memory", "150M", "--scratch", scratch, "--scratch-size", "700M"
     )
 
 
@@ -33,36 +30,6 @@ def committed(cluster):
     status = status_after(cluster, seconds=LONG_SECONDS)
     assert status["state"] == "committed", status["failure"]
     return status
-
-
-@known_issue("a silent worker is discharged at once, and its stripes are gathered elsewhere", strict=False)
-def test_a_short_pause_has_no_stripe_loaded_again(start_cluster, elevator_join, tmp_path, trigger):
-    with setting_up():
-        cluster = small_workers(start_cluster, tmp_path / "scratch")
-        submit(cluster, *elevator_join, "--out", tmp_path / "out", *NIGHT)
-        status_after(cluster, has_scored(0.3), LONG_SECONDS)
-        cluster.pause(cluster.workers[0])
-        time.sleep(3 if trigger else 0.3)
-        cluster.resume(cluster.workers[0])
-        status = committed(cluster)
-    assert (status["stripes_reloaded"], status["tasks_redone"]) == (0, 0)
-
-
-@known_issue("restarts that lose no work count as churn, which narrows the elevators' blocks", strict=False)
-def test_two_early_restarts_add_little_reading(start_cluster, elevator_join, tmp_path, trigger):
-    def bytes_read(name, restarts):
-        cluster = small_workers(start_cluster, tmp_path / "scratch", "200M")
-        submit(cluster, *elevator_join, "--out", tmp_path / name, *NIGHT)
-        status_after(cluster, lambda status: status["state"] == "running")
-        for worker in cluster.workers[:restarts]:
-            defects.restart_with(cluster, worker)
-            await_workers(cluster)
-        committed(cluster)
-        return sum(psutil.Process(worker["pid"]).io_counters().read_chars for worker in cluster.workers)
-
-    with setting_up():
-        calm, disturbed = bytes_read("calm", 0), bytes_read("disturbed", 2 if trigger else 1)
-    assert disturbed <= 1.5 * calm
 
 
 @known_issue(

@@ -257,6 +257,24 @@ TEST_F(Simulator, KnownIssueAnUndisturbedTextJobOrdersCopiesAndLeavesItsOldestBl
   EXPECT_GT(figures.effort.standstill_seconds, 10);
 }
 
+// The pauses take 12% of the four workers' time.
+TEST_F(Simulator, ShortPausesCostTheTextJobLittleMoreThanTheirLength) {
+  const Scale scale = TextJobOn({.workers = 4, .has_equal_workers = true});
+  const Figures calm = RunAtScale(scale);
+  const Figures paused = RunAtScale(scale, Blow::kPausesInTurn, 0.25);
+  ASSERT_EQ(paused.failure, "");
+  EXPECT_EQ(paused.counters.workers_lost(), 0);
+  EXPECT_EQ(paused.sat_out, 0);
+  EXPECT_EQ(paused.effort.chunks_read_again, 0);
+  EXPECT_LT(paused.seconds, 1.2 * calm.seconds);
+}
+
+TEST_F(Simulator, AnUndisturbedTextJobOrdersAtMostOneCopyForTwoWorkers) {
+  const Figures calm = RunAtScale(TextJobOn({.workers = 8, .has_equal_workers = true}));
+  ASSERT_EQ(calm.failure, "");
+  EXPECT_LE(calm.effort.relief_copies, 8 / 2);
+}
+
 TEST_F(Simulator, ASlowShardCostsLittleMoreThanItsOwnBytes) {
   Scale scale{.workers = 64, .queries = 1000, .base_rows = 20'000'000, .shards = 6};
   const Figures calm = RunAtScale(scale);

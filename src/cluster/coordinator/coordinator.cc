@@ -115,7 +115,8 @@ class Coordinator : public Node {
   }
 
   void Tick() {
-    for (const Address& worker : roster_.Expire())
+    const auto grace_for = [this](const Address& worker) { return leader_ ? leader_->GraceFor(worker) : 0; };
+    for (const Address& worker : roster_.Expire(grace_for))
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";
     if (std::exchange(noted_fault_, fault) != fault && !fault.empty()) Note(fault);

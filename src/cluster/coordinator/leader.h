@@ -31,6 +31,11 @@ class Leader {
   void WithSchedulerFor(const Address& worker, const std::function<void(Scheduler&)>& call) {
     WithSchedulerOf(crews_.JobOf(worker), call);
   }
+  // As in Roster::Expire.
+  double GraceFor(const Address& worker) const {
+    const Scheduler* scheduler = SchedulerFor(worker);
+    return scheduler != nullptr ? scheduler->GraceFor(worker) : 0;
+  }
   void OnJoined(const Address& worker);
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);

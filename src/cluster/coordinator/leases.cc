@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "cluster/timeouts.h"
@@ -40,20 +41,46 @@ void Leases::Open(uint32_t task, size_t workers) {
   if (task < awaited_ && !IsOpen(task)) ++open_awaited_;
   Lease& lease = open_[task];
   lease.wanted = std::max({lease.wanted, workers, workers_per_task_});
-  if (lease.workers.size() < lease.wanted) fresh_.insert(task);
+  Freshen(task);
+}
+
+void Leases::Freshen(uint32_t task) {
+  const Lease& lease = open_.at(task);
+  const auto is_present = [&](const Address& worker) { return !absent_.contains(worker); };
+  const bool is_fresh = std::cmp_less(std::ranges::count_if(lease.workers, is_present), lease.wanted);
+  is_fresh ? void(fresh_.insert(task)) : void(fresh_.erase(task));
+}
+
+void Leases::SetAbsent(const Address& worker, bool is_absent) {
+  if (is_absent ? !absent_.insert(worker).second : absent_.erase(worker) == 0) return;
+  for (const uint32_t task : TasksOf(worker)) Freshen(task);
+}
+
+void Leases::Postpone(double seconds, double now) {
+  for (const uint32_t task : leased_) {
+    Lease& lease = open_.at(task);
+    lease.latest_at = std::min(now, std::max(lease.latest_at, excused_until_) + seconds);
+  }
 }
 
 void Leases::Give(const Address& worker, uint32_t task, double now) {
   Lease& lease = open_.at(task);
   lease.workers.insert(worker);
   lease.latest_at = now;
-  if (lease.workers.size() >= lease.wanted) fresh_.erase(task);
+  if (!lease.first_at) std::tie(lease.first, lease.first_at) = std::pair(worker, now);
+  Freshen(task);
   leased_.insert(task);
   tasks_of_[worker].insert(task);
   repeats_ += ++times_given_[task] > workers_per_task_ ? 1 : 0;
 }
 
 void Leases::Adopt(const Address& worker, uint32_t task, double now) {
+  if (!IsOpen(task)) return;
+  if (Lease& lease = open_.at(task); IsBlock(step_) && !fresh_.contains(task) && lease.first == worker &&
+                                     lease.latest_at - lease.first_at.value_or(now) > now - lease.latest_at) {
+    lease.first.clear();
+    for (const Address& other : std::set(lease.workers)) Release(other, task);
+  }
   if (!fresh_.contains(task)) return;
   times_given_.erase(task);
   Give(worker, task, now);
@@ -174,6 +201,7 @@ std::set<uint32_t> Leases::Release(const Address& worker) {
   std::set<uint32_t> tasks = TasksOf(worker);
   for (const uint32_t task : tasks) Release(worker, task);
   tasks_of_.erase(worker);
+  absent_.erase(worker);
   return tasks;
 }
 

@@ -85,21 +85,36 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
   const double now = job_.runtime.Now();
   if (!copies_ || now < relieved_at_ + job_.roster.HeartbeatSeconds()) return;
   relieved_at_ = now;
-  StripeCopies::Backlogs backlogs{.awaits_store = is_store_busy};
   const std::optional<uint32_t> reading = FindStep(job_.plan, Step::READ_BASE);
-  backlogs.readers_lack_rows = reading && StripesAreGathered(job_.plan) && board.LacksProducts(*reading);
+  StripeCopies::Outlook outlook{
+      .awaits_store = is_store_busy,
+      .readers_lack_rows = reading && StripesAreGathered(job_.plan) && board.LacksProducts(*reading)};
+  std::optional<uint32_t> last_old_block;
   for (const uint32_t step : board.active()) {
-    backlogs.awaits_store |= StepAt(job_.plan, step).kind() == Step::READ_BASE;
-    if (StepAt(job_.plan, step).has_pass()) backlogs.blocks_to_come = board.LeasesOf(step).FreshPerLeased();
+    outlook.awaits_store |= StepAt(job_.plan, step).kind() == Step::READ_BASE;
+    if (!StepAt(job_.plan, step).has_pass() || last_old_block) continue;
+    last_old_block = board.LeasesOf(step).LastOfOldest(job_.crew.members().size());
+    outlook.most_blocks_are_to_come = board.LeasesOf(step).FreshPerLeased() >= 1;
   }
+  // While a stripe is missing or a holder is silent, the job waits for that.
+  bool is_excused = !last_old_block || !copies_->Ready();
+  std::map<Address, const Heartbeat*> holders;
   for (const Address& worker : job_.crew.members()) {
-    const Heartbeat& says = job_.crew.HeartbeatOf(worker);
-    backlogs.workers[worker] = {{says.waits().begin(), says.waits().end()},
-                                says.underused() && !is_store_busy,
-                                std::max<double>(says.cores().measure(), 1),
-                                !says.cores().complaint().empty()};
+    is_excused |= job_.roster.IsSuspected(worker);
+    if (job_.crew.GivesUpStripes(worker) || LatestOf(worker).draining()) continue;
+    const Slowness& cores = (holders[worker] = &job_.crew.HeartbeatOf(worker))->cores();
+    outlook.workers[worker] = {hold_ups_.IdleShareOf(worker), std::max(cores.measure(), 1.0),
+                               !cores.complaint().empty()};
+    const bool is_unheard =
+        now - job_.roster.members().at(worker).heard_at > kPingSeconds + job_.roster.HeartbeatSeconds();
+    if (is_unheard || copies_->AwaitsHelp(worker, now)) hold_ups_.Excuse(worker);
   }
-  for (const uint32_t stripe : copies_->Relieve(backlogs, now))
+  if (const auto standstill = hold_ups_.NameStandstill(holders, now)) job_.note(*standstill);
+  if (is_excused) hold_ups_.ExcuseAll(now);
+  // One that loads quickly still costs the others' time.
+  const double copy_seconds = std::max(copies_->relief_seconds(), job_.plan.layout().stripe_seconds());
+  if (!is_excused) outlook.cases = hold_ups_.Look(holders, *last_old_block, copy_seconds, now);
+  for (const uint32_t stripe : copies_->Relieve(outlook, now))
     job_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
 

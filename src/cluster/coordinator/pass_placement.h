@@ -21,6 +21,9 @@ class PassPlacement : public Placement {
   Step WithPreferences(Step step) const override;
   bool HoldsUp(const Step& step) const override { return step.has_pass() && !(copies_ && copies_->Ready()); }
   bool IsLoading(const TaskBoard& board) const override { return !IsWhole() && CanLoad(board); }
+  double SecondsToReplace(const Address& worker) const override {
+    return copies_ ? copies_->SecondsToReplace(worker) : 0;
+  }
   bool IsWhole() const override { return !copies_ || copies_->Ready(); }
   void FillOrders(const Address& worker, Orders& orders) const override;
   std::set<Address> TakeChanged() override { return copies_ ? copies_->TakeChanged() : std::set<Address>(); }
@@ -36,6 +39,7 @@ class PassPlacement : public Placement {
   std::optional<StripeCopies> copies_;  // Empty until a block is open.
   uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
   std::vector<uint32_t> home_stripes_;  // As in Receipt.
+  HoldUps hold_ups_;
   double relieved_at_ = 0;
   uint32_t earlier_reloads_ = 0;
   // What the routes have.

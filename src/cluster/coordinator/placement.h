@@ -50,6 +50,8 @@ class Placement {
   virtual bool HoldsUp(const Step& /*step*/) const { return false; }
   // Rows that can be loaded by now are not yet ready.
   virtual bool IsLoading(const TaskBoard& /*board*/) const { return false; }
+  // For loading the rows that only this worker has ready.
+  virtual double SecondsToReplace(const Address& /*worker*/) const { return 0; }
   // No row would be missed if the draining workers left.
   virtual bool IsWhole() const { return true; }
 

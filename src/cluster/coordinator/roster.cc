@@ -58,11 +58,23 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   if (member.latest.memory_bytes() < heartbeat.memory_bytes() ||
       (!was_alive && alive_ < Survivors(expected())))
     grew_at_ = now;
+  ExcuseLinks(heartbeat);
   member.latest = std::move(heartbeat);
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
   lately_alive_ = std::max<double>(lately_alive_, ++alive_);
   most_alive_ = std::max(most_alive_, alive_);
   return News::kJoined;
+}
+
+// A report outlasts the silence by a ping and a heartbeat.
+void Roster::ExcuseLinks(Heartbeat& heartbeat) const {
+  const double since = runtime_.Now() - kPingSeconds - 2 * HeartbeatSeconds();
+  auto& peers = *heartbeat.mutable_unreachable();
+  const auto was_silent = [&](const Address& peer) {
+    const auto member = members_.find(peer);
+    return member != members_.end() && member->second.suspected_at > since;
+  };
+  peers.erase(std::ranges::remove_if(peers, was_silent).begin(), peers.end());
 }
 
 bool Roster::IsSettled() const {
@@ -77,16 +89,17 @@ void Roster::HearPong(const Address& worker) {
 }
 
 // The transport judges silence, since heartbeats may wait long for a busy loop.
-bool Roster::IsInTouch(const Address& worker, const Member& member, double silence) const {
+bool Roster::IsInTouch(const Address& worker, const Member& member, double silence, double grace) const {
   const double learned = patience_.Seconds(SilenceLimit(), runtime_.Now()) / SilenceLimit();
   const double patience =
       std::min(kMostPatience, std::max(learned, member.latest.cores().measure() / kHarmlessCrowding));
-  return silence <= patience * SilenceLimit() && member.unanswered_pings <= patience * kMostUnansweredPings &&
-         !outsiders_.contains(worker);
+  const double longest = std::min(kMostPatience * SilenceLimit(), SilenceLimit() + grace);
+  return silence <= std::max(longest, patience * SilenceLimit()) &&
+         member.unanswered_pings <= patience * kMostUnansweredPings && !outsiders_.contains(worker);
 }
 
 // This counts ticks, since a coordinator that was paused itself has not been listening.
-std::vector<Address> Roster::Expire() {
+std::vector<Address> Roster::Expire(const std::function<double(const Address&)>& grace_for) {
   const double now = runtime_.Now();
   listened_seconds_ += kTickSeconds;
   const double faded = lately_alive_ * std::exp2(-kTickSeconds / kHalfLifeSeconds);
@@ -98,7 +111,10 @@ std::vector<Address> Roster::Expire() {
     const double silence = runtime_.SilentFor(address);
     member.silent_for = std::max(member.silent_for, silence);
     if (!member.alive && now - member.heard_at > kForgetSeconds) forgotten.push_back(address);
-    if (!member.alive || IsInTouch(address, member, silence)) continue;
+    if (silence > SilenceLimit()) member.suspected_at = now;
+    if (!member.alive || IsInTouch(address, member, silence) ||
+        (grace_for && IsInTouch(address, member, silence, grace_for(address))))
+      continue;
     member.alive = false;
     --alive_;
     lost.push_back(address);

@@ -4,6 +4,9 @@
 // left pings unanswered, and it may come back. A heartbeat has a worker's whole state, so only the latest is
 // kept. A new incarnation means that the worker has restarted, and has lost all that it held in memory.
 //
+// A silent worker is only suspected for as long as its job would rather wait than repeat its work, or such
+// silences have lately ended. That its peers do not hear it either says nothing about their links.
+//
 // A loss is only a guess. The worker may still run and write, so nothing may rest on its having stopped.
 #pragma once
 
@@ -27,6 +30,7 @@ class Roster {
     double ping_at = 0;
     uint32_t unanswered_pings = 0;
     double silent_for = 0;  // At most, since its latest heartbeat.
+    double suspected_at = -INFINITY;
     bool alive = false;
   };
 
@@ -47,8 +51,9 @@ class Roster {
   // Of this coordinator's lead, for its pings. 0 if it stands by.
   uint64_t epoch() const { return epoch_; }
   void set_epoch(uint64_t epoch) { epoch_ = epoch; }
-  // Returns the workers whose connections have just closed, or been silent for too long.
-  std::vector<Address> Expire();
+  // Returns the workers whose connections have just closed, or been silent for too long. `grace_for` says
+  // how long past the silence limit a worker is worth waiting for.
+  std::vector<Address> Expire(const std::function<double(const Address&)>& grace_for = {});
 
   const std::map<Address, Member>& members() const { return members_; }
   const std::map<Address, Outsider>& outsiders() const { return outsiders_; }
@@ -73,14 +78,16 @@ class Roster {
   // Workers need time to hear of a shorter interval.
   double HeartbeatSeconds() const { return HeartbeatSecondsAmong(lately_alive_); }
   double SilenceLimit() const { return SilenceLimitAt(HeartbeatSeconds()); }
-  // It is past that limit, but others have lately come back from such silences.
-  bool IsSuspected(const Address& worker) const { return members_.at(worker).silent_for > SilenceLimit(); }
+  // For how long it has been silent beyond that limit.
+  double SuspectedFor(const Address& worker) const { return members_.at(worker).silent_for - SilenceLimit(); }
+  bool IsSuspected(const Address& worker) const { return SuspectedFor(worker) > 0; }
 
   uint64_t pairs_scored() const { return pairs_scored_; }
 
  private:
   uint32_t Awaited() const { return std::max(inherited_, told_); }
-  bool IsInTouch(const Address& worker, const Member& member, double silence) const;
+  bool IsInTouch(const Address& worker, const Member& member, double silence, double grace = 0) const;
+  void ExcuseLinks(Heartbeat& heartbeat) const;
 
   Runtime& runtime_;
   std::map<Address, Member> members_;

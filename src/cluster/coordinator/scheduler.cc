@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <format>
 #include <ranges>
 #include <utility>
@@ -23,6 +24,7 @@ constexpr uint32_t kMostMissingParts = 2;
 constexpr uint32_t kMostMissingFiles = 4;
 constexpr uint32_t kMostBlocksAtRisk = 2;
 constexpr size_t kWorkersPerSlowReader = 8;
+constexpr double kUnderusedShare = 0.25;
 constexpr double kUnsavedShareOfAge = 0.01;
 
 std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
@@ -92,11 +94,14 @@ std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   placement_->Remove(worker);
   unsaved_.mutable_report();
   changed_.erase(worker);
+  only_serves_since_.erase(worker);
   return board_.Remove(worker);
 }
 
 void Scheduler::ChangeRole(const Address& worker) {
-  board_.ReleaseTasks(worker);
+  board_.ReleaseTasks(worker, /*keeps_blocks=*/true);
+  only_serves_since_.erase(worker);
+  if (crew_.OnlyServes(worker)) only_serves_since_[worker] = runtime_.Now();
   budget_.Remove(worker);
   budget_.Add(worker, HeartbeatOf(worker).store());
   lineup_.NoteLeft(worker);
@@ -113,9 +118,12 @@ void Scheduler::OnJoined(const Address& worker) {
 void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
   if (proposal_ || !crew_.NoteLost(worker)) return suspects_.Acquit();
   meter_.CountLoss();
-  churn_.NoteLost();
+  if (const double waited = roster_.SuspectedFor(worker); std::isfinite(waited))
+    grace_.NoteFutileWait(waited, runtime_.Now());
   crew_is_stale_ = true;
   const std::vector<TaskId> tasks = Discharge(worker);
+  if (std::ranges::any_of(tasks, [&](TaskId task) { return IsBlock(StepAt(plan_, task.step)); }))
+    churn_.NoteLostBlocks();
   suspects_.NoteTurnover(tasks, crew_.members().size());
   for (const TaskId task : tasks) {
     if (!suspects_.NoteDeath(task, worker, incarnation, crew_, runtime_.Now())) continue;
@@ -227,6 +235,8 @@ void Scheduler::Tick() {
   const double now = runtime_.Now();
   crew_.NoteDelay(now - began_, predicted_seconds_);
   ReviewCrew();
+  AwaitAbsent();
+  churn_.Tick(now);
   budget_.Adjust(now);
   Place();
   Relieve();
@@ -249,30 +259,52 @@ void Scheduler::Tick() {
   }
   for (const Address& worker : lineup_.QuickestFirst(crew_.members())) {
     if (Grant(worker)) changed_.insert(worker);
-    if (!roster_.IsSuspected(worker)) continue;
-    // Others run its tasks too. Its rows and its reads are dearer, and are made again only once it is lost.
-    for (const TaskId task : board_.TasksOf(worker)) {
-      if (!StepAt(plan_, task.step).reads_input()) board_.Reopen(task, 2);
-    }
   }
   Dispatch();
 }
 
+// A silent worker's rows and reads are dearer than its other tasks, and are made again only once it is lost.
+void Scheduler::AwaitAbsent() {
+  const double now = runtime_.Now();
+  double silence = 0;
+  for (const Address& worker : crew_.members()) {
+    const double seconds = roster_.SuspectedFor(worker);
+    if (seconds > 0) silence = std::max(silence, seconds + roster_.SilenceLimit());
+    for (const uint32_t step : board_.active()) {
+      board_.LeasesOf(step).SetAbsent(
+          worker, seconds > 0 && !StepAt(plan_, step).reads_input() && seconds > grace_.ForTasks(step, now));
+    }
+  }
+  if (silence > 0) {
+    const double seconds = std::min(silence, now - std::exchange(postponed_until_, now));
+    for (const uint32_t step : board_.active()) board_.LeasesOf(step).Postpone(seconds, now);
+  }
+  for (const auto& [worker, since] : only_serves_since_) {
+    for (const TaskId task : board_.TasksOf(worker)) {
+      if (now - since >= grace_.ForTasks(task.step, now))
+        board_.LeasesOf(task.step).Release(worker, task.index);
+    }
+  }
+}
+
 // Blocks that wait for lost rows leave the others idle. So further blocks begin, one on each worker for
-// every few seconds of that. Under churn a worker takes few, which then end sooner than it does.
+// every few seconds of that. Under churn a worker takes few, which then end sooner than it does. But an
+// elevator would make as many stops for a few blocks as for all.
 void Scheduler::Widen(uint32_t number) {
   Leases& leases = board_.LeasesOf(number);
   if (!placement_->HoldsUp(StepAt(plan_, number)) || !leases.has_finished_some()) whole_at_ = runtime_.Now();
   const auto more = static_cast<uint32_t>((runtime_.Now() - whole_at_) / kLateTaskSeconds);
   const uint32_t width =
       StepAt(plan_, number).tasks_per_worker() + std::min(more, plan_.bounds().spare_blocks());
-  leases.set_width(churn_.is_high() ? std::min(width, kMostBlocksAtRisk) : width);
+  leases.set_width(churn_.is_high() && !plan_.layout().has_elevator() ? std::min(width, kMostBlocksAtRisk)
+                                                                      : width);
 }
 
 void Scheduler::Relieve() {
   const bool is_store_busy = budget_.IsBusy(runtime_.Now());
-  const size_t idle = std::ranges::count_if(
-      crew_.members(), [&](const Address& worker) { return HeartbeatOf(worker).underused(); });
+  const size_t idle = std::ranges::count_if(crew_.members(), [&](const Address& worker) {
+    return HeartbeatOf(worker).idle_share() > kUnderusedShare;
+  });
   are_most_idle_ = !is_store_busy && 2 * idle >= crew_.members().size();
   placement_->Relieve(board_, is_store_busy);
 }

@@ -16,6 +16,7 @@
 
 #include "cluster/coordinator/churn.h"
 #include "cluster/coordinator/crew.h"
+#include "cluster/coordinator/grace.h"
 #include "cluster/coordinator/lineup.h"
 #include "cluster/coordinator/meter.h"
 #include "cluster/coordinator/motion.h"
@@ -56,6 +57,10 @@ class Scheduler {
   }
   void Tick();
 
+  // As in Roster::Expire.
+  double GraceFor(const Address& worker) const {
+    return crew_.members().contains(worker) ? grace_.ForWorker(worker, runtime_.Now()) : 0;
+  }
   RouteLog& routes() { return routes_.log(); }
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
@@ -91,6 +96,7 @@ class Scheduler {
   void HearProducts(const Address& worker);
   void Blame(const Address& worker, const Error& error);
 
+  void AwaitAbsent();
   void Dispatch();
   void Place();
   void Relieve();
@@ -121,6 +127,8 @@ class Scheduler {
   Churn churn_{plan_};
   const std::unique_ptr<Placement> placement_;
   TaskBoard board_;
+  Grace grace_{plan_, board_, *placement_, meter_, runtime_.Now()};
+  std::map<Address, double> only_serves_since_;
   SpentAnswers spent_answers_{runtime_, plan_, board_, {hooks_.is_being_planned, [this] { Tick(); }}};
   StoreBudget budget_;
   SuspectTasks suspects_;
@@ -134,6 +142,7 @@ class Scheduler {
   std::set<Address> changed_;        // Their orders may differ from the last ones sent.
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
+  double postponed_until_ = 0;  // While a worker is silent, that explains what is late.
   bool are_most_idle_ = false;
   double whole_at_ = runtime_.Now();         // When the blocks last waited for no rows.
   std::map<Address, double> swamped_since_;  // It is empty if more than a few are swamped.

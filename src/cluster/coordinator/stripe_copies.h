@@ -1,7 +1,7 @@
 // Which workers hold which stripes of one pass.
 //
-// Each stripe first gets the copies that its predicted load calls for. Beyond those there is one rule: a
-// stripe whose holders will be done late gets another copy, if it then ends sooner. See Ease.
+// Each stripe first gets the copies that its predicted load calls for. Later it gets one more for a holder
+// that holds the job up with it (see HoldUps), once for each, and for a load that is late.
 //
 // A copy is loading until its holder reports it, and is then ready. It goes with its worker, or to make room.
 //
@@ -19,6 +19,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/hold_ups.h"
 #include "cluster/coordinator/work_left.h"
 
 namespace nearjoin {
@@ -47,20 +48,23 @@ class StripeCopies {
   // they get different stripes if they can. If loading takes half of their lives, they get fewer.
   void Repair(double now, bool is_churned = false);
 
-  struct Backlogs {
+  struct Outlook {
     struct OfWorker {
-      std::map<uint32_t, double> waits;  // As in Heartbeat.
-      bool is_idle = false;
+      double idle_share = 0;
       double slowness = 1;     // The CPU time that it has had work for, over what it got.
       bool lacks_cpu = false;  // That has lasted.
     };
+    std::vector<HoldUps::Case> cases;
     std::map<Address, OfWorker> workers;
-    double blocks_to_come = 0;       // For each that is open.
+    bool most_blocks_are_to_come = false;
     bool awaits_store = false;       // No load is late meanwhile.
     bool readers_lack_rows = false;  // To gather a stripe, chunks would have to be read again.
   };
-  // Applies the rule to the work that is really left. Returns the stripes that got copies.
-  std::vector<uint32_t> Relieve(const Backlogs& backlogs, double now);
+  // Returns the stripes that got copies.
+  std::vector<uint32_t> Relieve(const Outlook& outlook, double now);
+  // A copy that is to relieve this holder is loading.
+  bool AwaitsHelp(const Address& holder, double now) const;
+  double relief_seconds() const { return relief_seconds_; }
 
   void FillOrders(const Address& worker, Orders& orders) const;
   // The workers that have gained or dropped a copy since the last call.
@@ -76,6 +80,8 @@ class StripeCopies {
   bool Ready() const;
   std::vector<uint32_t> Unready() const;                           // The stripes that have none.
   uint64_t readiness() const { return version_ + copies_built_; }  // Changes whenever they do.
+  // For loading again the stripes that only this worker has.
+  double SecondsToReplace(const Address& worker) const;
   // Copies made after the first placement.
   uint32_t reloads() const { return reloads_; }
 
@@ -84,46 +90,42 @@ class StripeCopies {
     double since = 0;  // When it was assigned, or became ready.
     bool ready = false;
     bool is_relief = false;
+    bool is_repair = false;  // The stripe had no copy that was ready.
+    Address helper;          // Whose copy was ordered to relieve this one.
     std::vector<Address> sources;
   };
 
-  // All are times from now, or loads.
-  struct Terms {
-    double late = 0;  // An earlier end needs no copy.
-    double cost = 0;  // Of a copy, for its taker.
-    double least_gain = 0;
-    std::set<std::pair<double, Address>> takers;  // By when each is free. Each loads one copy at a time.
-    int64_t most_copies = INT64_MAX;
-    bool is_relief = false;       // Otherwise the work is only predicted, and no other copy gives way.
-    bool spares_holders = false;  // The rows do not come from them.
+  // Those that may load a further copy, one each, with the best first.
+  struct Takers {
+    std::set<std::pair<double, Address>> workers;
+    int64_t most_copies = 0;
   };
 
   bool IsReady(uint32_t index) const;
   void Assign(const Address& worker, uint32_t index, double now);
+  void CallOffRepairs(const Address& returner);
   void FillCacheOwners(double now);
   void FillInRotation(double now);
   bool CameWithAHolder(const Address& worker, uint32_t index) const;
   double MostLoadOfCopy() const;
   void Fill(double now, bool parts_cohorts);
-  // It has been relieved of about so many seconds, or more. It then takes no such work, and keeps its help.
-  bool WasLate(const Address& worker, double end) const;
-  // Makes room for a stripe with that end, if need be by dropping the least needed of those that another
-  // worker has ready.
-  bool MakeRoom(const Address& worker, double end = INFINITY);
-  // Gives the stripe a copy on the first taker that has room, and returns that one.
-  const Address* AddCopy(uint32_t index, double end, Terms& terms, double now,
-                         const std::function<bool(double start)>& pays);
-  // The rule. The stripes that end last go first, and each may get twice its copies.
-  void Ease(WorkLeft& left, std::vector<uint32_t> indices, Terms& terms, double now);
-  // While most blocks are yet to open, queues show little of the work. So a holder that then gets far less
-  // CPU time than most has its predicted loads raised.
-  void NoteSlowness(const Backlogs& backlogs);
+  // Makes room for a stripe, if need be by dropping the least needed of those that another worker has ready.
+  // One relief does not undo another.
+  bool MakeRoom(const Address& worker, bool is_for_relief = false);
+  // Gives the stripe a copy on the first taker that has room, and returns that one. If it spares the
+  // holders, the rows do not come from them.
+  const Address* AddRelief(uint32_t index, Takers& takers, bool spares_holders, double now);
+  // A holder that gets far less CPU time than most will hold the job up, so its predicted loads are raised.
+  void NoteSlowness(const Outlook& outlook);
+  // The stripes that would end last go first, and each may get twice its copies.
   bool EasePredictedLoads(double now);
   double LateLoadSeconds() const;
   // It is loading, and not yet given up.
   bool IsDue(const Copy& copy, double now) const;
-  void RelieveLateLoads(Terms& terms, double now);
-  void RelieveBacklogs(const Backlogs& backlogs, Terms& terms, double now);
+  // The copy that was ordered to relieve this holder of the stripe. Null if there is none.
+  const Copy* HelpFor(const Address& holder, uint32_t index) const;
+  void RelieveLateLoads(Takers& takers, double now);
+  void RelieveHolder(const HoldUps::Case& held_up, Takers& takers, bool spares_holders, double now);
 
   Layout layout_;
   uint32_t pass_;
@@ -136,8 +138,8 @@ class StripeCopies {
   std::map<Address, std::set<uint32_t>> held_;
   std::map<Address, std::set<uint32_t>> retiring_;
   std::map<Address, double> slowness_;  // Of slow holders at their worst, against the median worker.
-  std::map<Address, double> worst_ends_;
-  std::map<uint32_t, double> behind_since_;  // By index.
+  std::set<Address> relieved_;          // They take no relief copies.
+  std::set<Address> returned_;          // They have brought stripes back while those were being repaired.
   std::set<Address> changed_;
   uint64_t version_ = 0;
   uint64_t copies_built_ = 0;

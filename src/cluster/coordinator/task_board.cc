@@ -94,6 +94,12 @@ std::vector<TaskId> TaskBoard::TasksOf(const Address& worker) const {
   return tasks;
 }
 
+const std::vector<TaskId>& TaskBoard::ProductsOf(const Address& worker) const {
+  static const std::vector<TaskId> kNone;
+  const auto products = products_of_.find(worker);
+  return products == products_of_.end() ? kNone : products->second;
+}
+
 // A spare copy takes up room too, until the worker has dropped it.
 bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
   const uint32_t most = StepAt(plan_, step).products_per_worker();
@@ -177,8 +183,10 @@ void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& p
   }
 }
 
-void TaskBoard::ReleaseTasks(const Address& worker) {
-  for (const uint32_t step : open_steps_) leases_[step].Release(worker);
+void TaskBoard::ReleaseTasks(const Address& worker, bool keeps_blocks) {
+  for (const uint32_t step : open_steps_) {
+    if (!keeps_blocks || !IsBlock(StepAt(plan_, step))) leases_[step].Release(worker);
+  }
 }
 
 std::vector<TaskId> TaskBoard::Remove(const Address& worker) {

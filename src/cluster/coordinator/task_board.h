@@ -49,7 +49,7 @@ class TaskBoard {
   const Leases& LeasesOf(uint32_t step) const { return leases_[step]; }
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
-  const std::vector<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
+  const std::vector<TaskId>& ProductsOf(const Address& worker) const;
   // Those that another worker had first, in steps where they take up room. Nobody is sent to fetch them.
   const std::set<TaskId>& SparesOf(const Address& worker) { return spares_of_[worker]; }
   // Those with far more tasks waiting beside their products than the others have.
@@ -64,7 +64,7 @@ class TaskBoard {
   // Returns the workers that had the task. A task's first receipt is the one that counts.
   std::vector<Address> Finish(const Address& worker, const Receipt& receipt, double now);
   void NoteProducts(const Address& worker, const std::vector<TaskId>& products);  // In order.
-  void ReleaseTasks(const Address& worker);
+  void ReleaseTasks(const Address& worker, bool keeps_blocks = false);
   // Returns the tasks that the worker had.
   std::vector<TaskId> Remove(const Address& worker);
 

@@ -21,14 +21,9 @@ constexpr double kRestSeconds = 0.5;
 constexpr double kLeastRoom = 1.0 / 64;
 // Claims keep the queue full, so small tiles that come unasked get this much room besides.
 constexpr double kUnaskedRoom = 2;
-constexpr double kRememberedPace = 0.8;   // After each tile.
-constexpr double kShareOfVisitor = 0.25;  // Of the cost of a query at home, until one is measured.
-constexpr double kLeastSeconds = 1e-4;    // Of a tile.
-constexpr double kTrustedWaits = 3;       // A queue's forecast counts up to so many times its age.
 constexpr double kTidySeconds = 1;
 constexpr size_t kTicketsPerTidy = 8192;  // With more, a holder tidies less often.
 constexpr double kIdleTicks = 12;
-constexpr double kUnderusedShare = 0.25;
 // Long tiles hardly gain from sharing a tile batch. Those that another holder could take sooner even lose.
 constexpr double kLongestTileBatchSeconds = 8;
 constexpr double kLongestSharedTileBatchSeconds = 0.5;
@@ -70,7 +65,7 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
     loaders_.try_emplace(holding.stripe(), loading_, intake_, holding, std::move(kept[holding.stripe()]),
                          [this] {
                            // Tiles that waited for the stripe to be built were not running meanwhile.
-                           lap_start_ = idle_since_ = built_at_ = context_.runtime.Now();
+                           lap_start_ = idle_since_ = context_.runtime.Now();
                            context_.report_now();
                            ClaimMore();
                          });
@@ -186,36 +181,18 @@ bool Holder::TakesTiles() const {
          std::ranges::none_of(loaders_ | std::views::values, &Loader::is_building);
 }
 
-// Tiles differ a hundredfold, so the sum counts only as far as the age of the oldest bears it out.
-std::map<uint32_t, double> Holder::SecondsOfTiles() const {
-  const double now = context_.runtime.Now();
-  std::map<uint32_t, double> left;
-  double all = 0;
-  double since = now;
-  const auto add = [&](const Ticket& first, double queries) {
-    if (!StripeAt(first.stripe)) return;
-    const bool is_home = first.standing == TileKey::HOME;
-    const double pace =
-        paces_[is_home].Or(is_home ? paces_[false].Or(0) : kShareOfVisitor * paces_[true].Or(0));
-    // A tile of a shared stripe waits at a second holder too.
-    const bool is_shared = context_.routes().HoldersOf(first.stripe).size() > 1;
-    const double seconds =
-        (kLeastSeconds + queries * pace) * (is_shared && first.standing != TileKey::FLOORLESS ? 0.5 : 1);
-    left[first.stripe] += seconds;
-    all += seconds;
-    if (first.standing != TileKey::FLOORLESS) since = std::min(since, std::max(first.offered_at, built_at_));
+void Holder::DescribeWaits(Heartbeat& heartbeat) const {
+  std::map<uint32_t, StripeWait*> waits;
+  const auto add = [&](const Ticket& first, uint64_t queries) {
+    if (first.standing >= TileKey::FLOORLESS || !StripeAt(first.stripe)) return;
+    const auto [wait, is_new] = waits.try_emplace(first.stripe);
+    if (is_new) (wait->second = heartbeat.add_waits())->set_oldest_block(first.task.index);
+    wait->second->set_stripe(first.stripe);
+    wait->second->set_oldest_block(std::min(wait->second->oldest_block(), first.task.index));
+    wait->second->set_queries(wait->second->queries() + queries);
   };
   for (const Ticket& offer : offers_) add(offer, offer.queries);
-  for (const auto& [key, line] : elevator_.lines())
-    add(*line.tickets.begin(), static_cast<double>(line.queries));
-  for (auto& [stripe, seconds] : left) {
-    const double stop = StripeAt(stripe)->is_coded() ? 0 : stop_seconds_.Usual(0);
-    seconds += stop;
-    all += stop;
-  }
-  const double trusted = std::min(kTrustedWaits * (now - since), all + now - idle_since_);
-  for (double& seconds : left | std::views::values) seconds *= trusted / all;
-  return left;
+  for (const auto& [key, line] : elevator_.lines()) add(*line.tickets.begin(), line.queries);
 }
 
 void Holder::ClaimMore() {
@@ -411,9 +388,6 @@ void Holder::CountSeconds(const TileSearch& search, Outcome& outcome, double sec
   uint64_t queries = 0;
   for (const Ticket& ticket : search.tickets) queries += ticket.queries;
   if (ShareOfFullTile(context_.layout(), queries) > 0.5) laps_.Add(seconds);
-  Pace& pace = paces_[search.tickets.front().standing == TileKey::HOME];
-  pace = {kRememberedPace * pace.seconds + seconds,
-          kRememberedPace * pace.queries + static_cast<double>(queries)};
   context_.CountReads(outcome.fetched);
   for (auto ticket = search.tickets.begin(); TileResult& result : outcome.results) {
     context_.counters.set_pairs(context_.counters.pairs() + result.pairs());
@@ -462,7 +436,8 @@ Detached Holder::ScoreAll(std::vector<TileSearch> searches, std::shared_ptr<cons
 void Holder::Tick() {
   const double now = context_.runtime.Now();
   for (auto& [stripe, loader] : loaders_) loader.Tick();
-  idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
+  idle_share_ += ((IdleSeconds() > 0 || (elevator_.is_opening() && running_.empty()) ? 1 : 0) - idle_share_) /
+                 kIdleTicks;
   const double lapsed_before = now - std::max(kClaimSeconds, claim_latency_.Late(0));
   std::erase_if(claimed_, [&](const auto& claim) { return claim.second.at < lapsed_before; });
   // Stale tickets can go, because owners repeat any offer that is still open. Routes may come before orders.
@@ -494,9 +469,8 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
-  for (const auto& [stripe, seconds] : SecondsOfTiles())
-    (*heartbeat.mutable_waits())[stripe] = static_cast<float>(seconds);
-  heartbeat.set_underused(idle_share_ > kUnderusedShare);
+  heartbeat.set_idle_share(static_cast<float>(idle_share_));
+  DescribeWaits(heartbeat);
 }
 
 }  // namespace nearjoin

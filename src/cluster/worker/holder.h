@@ -60,14 +60,6 @@ class Holder : public Duty {
  private:
   using Outcome = TileSearch::Outcome;
 
-  // Of the latest tiles.
-  struct Pace {
-    double Or(double guess) const { return queries > 0 ? seconds / queries : guess; }
-
-    double seconds = 0;
-    double queries = 0;
-  };
-
   // Where its time went besides the searches. No choice rests on it.
   struct Account {
     uint64_t stops = 0;
@@ -94,8 +86,7 @@ class Holder : public Duty {
   double ShareOutRoom(std::span<Ticket> tile_batch) const;
   double RoomLeft() const;
   bool TakesTiles() const;
-  // For each stripe that is ready: how long the tiles that wait would take, at the latest pace.
-  std::map<uint32_t, double> SecondsOfTiles() const;
+  void DescribeWaits(Heartbeat& heartbeat) const;
   void Queue(Ticket ticket);
   // Unless it is running.
   void Forget(const Ticket& ticket);
@@ -129,7 +120,6 @@ class Holder : public Duty {
                      loading_.relay,
                      {std::bind_front(&Holder::StripeAt, this),
                       [this](double seconds) {
-                        stop_seconds_.Add(seconds);
                         ++account_.stops;
                         account_.stop_seconds += seconds;
                         if (running_.empty())
@@ -146,20 +136,17 @@ class Holder : public Duty {
   std::set<Ticket> offers_;
   std::map<Ticket, Claimed> claimed_;
   Latency claim_latency_;
-  Latency stop_seconds_;
   Latency laps_;  // For a full tile.
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
   double started_at_ = context_.runtime.Now();
   double idle_since_ = started_at_;
   double lap_start_ = 0;  // When the previous tile ended, or when work began again after a pause.
-  double built_at_ = 0;   // Its latest stripe.
   double resting_until_ = 0;
   double tidied_at_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;
-  std::array<Pace, 2> paces_;  // Of visitors, and at home.
-  double idle_share_ = 0;      // A moving average over ticks.
+  double idle_share_ = 0;  // A moving average over ticks.
   Scope scope_{context_.runtime};
 };
 

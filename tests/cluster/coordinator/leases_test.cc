@@ -37,6 +37,48 @@ TEST(Leases, ALostWorkersTaskIsFreshAgain) {
   EXPECT_EQ(leases.repeats(), 1);
 }
 
+TEST(Leases, AnAbsentWorkersTaskGoesToJustOneOther) {
+  Leases leases = TwoAtATime({7});
+  leases.Grant("a", 0);
+  leases.SetAbsent("a", true);
+  leases.SetAbsent("a", false);
+  EXPECT_FALSE(leases.Grant("b", 0));
+  leases.SetAbsent("a", true);
+  EXPECT_TRUE(leases.Grant("b", 0));
+  EXPECT_THAT(leases.Release("a"), ElementsAre(7));
+  EXPECT_FALSE(leases.Grant("c", 0));
+}
+
+TEST(Leases, APostponedTaskIsLateThatMuchLater) {
+  Leases leases = TwoAtATime({0});
+  leases.Grant("a", 0);
+  leases.Postpone(95, 100);
+  EXPECT_FALSE(leases.Grant("b", 100));
+  EXPECT_TRUE(leases.Grant("b", 110));
+}
+
+TEST(Leases, ABlocksFirstOwnerGetsItBackOnceIfItIsStillAhead) {
+  Step step;
+  step.set_kind(Step::SCORE);
+  step.set_tasks_per_worker(2);
+  Leases leases(step);
+  for (const uint32_t block : {0, 1}) {
+    leases.Open(block);
+    leases.Grant("a", 50 * block);
+  }
+  const auto leave_and_return = [&](double now) {
+    leases.Release("a");
+    while (leases.Grant("b", now, /*may_hedge=*/false)) {
+    }
+    for (const uint32_t block : {0, 1}) leases.Adopt("a", block, now + 20);
+  };
+  leave_and_return(60);
+  EXPECT_THAT(leases.TasksOf("a"), ElementsAre(0));
+  EXPECT_THAT(leases.TasksOf("b"), ElementsAre(1));
+  leave_and_return(100);
+  EXPECT_THAT(leases.TasksOf("b"), ElementsAre(0, 1));
+}
+
 TEST(Leases, ALateTaskGoesToASecondWorkerAndTheFirstReceiptEndsBoth) {
   Leases leases = TwoAtATime({0});
   leases.Grant("a", 0);

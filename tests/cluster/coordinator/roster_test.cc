@@ -110,6 +110,39 @@ TEST_F(RosterTest, ASilentWorkerIsOnlySuspectedIfSuchSilencesHaveLatelyEnded) {
   EXPECT_THAT(roster.Expire(), ElementsAre("w"));
 }
 
+TEST_F(RosterTest, ASilentWorkerIsAwaitedForItsGraceUpToFiveLimitsAndAKilledOneIsNot) {
+  const std::map<Address, double> graces{{"cheap", 0}, {"dear", 5}, {"dearest", 1000}, {"killed", 1000}};
+  const auto expire_after = [&](double seconds) {
+    runtime.Advance(seconds);
+    return roster.Expire([&](const Address& worker) { return graces.at(worker); });
+  };
+  for (const auto& [worker, grace] : graces) Hear(worker, 1, 1);
+  runtime.Close("killed");
+  EXPECT_THAT(expire_after(0), ElementsAre("killed"));
+  EXPECT_THAT(expire_after(2.1), ElementsAre("cheap"));
+  EXPECT_THAT(expire_after(4.8), IsEmpty());
+  EXPECT_THAT(expire_after(0.2), ElementsAre("dear"));
+  EXPECT_THAT(expire_after(3), ElementsAre("dearest"));
+}
+
+TEST_F(RosterTest, NoLinkIsBlamedForASilenceThatTheLeaderHeardToo) {
+  for (const char* worker : {"paused", "peer"}) Hear(worker, 1, 1);
+  Heartbeat complaint = roster.members().at("peer").latest;
+  complaint.add_unreachable("paused");
+  const auto complaints_after = [&](double seconds) {
+    runtime.Advance(seconds);
+    runtime.Hear("peer");
+    roster.Expire([](const Address&) { return 8; });
+    complaint.set_sequence(complaint.sequence() + 1);
+    roster.Hear("peer", complaint);
+    return roster.members().at("peer").latest.unreachable_size();
+  };
+  EXPECT_EQ(complaints_after(6), 0);
+  Hear("paused", 1, 2);
+  EXPECT_EQ(complaints_after(1), 0);
+  EXPECT_EQ(complaints_after(0.9), 1);
+}
+
 TEST_F(RosterTest, AWorkerThatComesBackFromALossDoesNotSlowTheNoticeOfTheNext) {
   Hear("paused", 1, 1);
   runtime.Advance(5);

@@ -33,7 +33,8 @@ class SchedulerTest : public FourWorkers {
     runtime.Advance(0.1);
     HearAll();
     for (const Address& worker : says | std::views::keys) scheduler->OnHeartbeat(worker);
-    for (const Address& worker : roster.Expire()) scheduler->OnLost(worker, 1);
+    for (const Address& worker : roster.Expire(std::bind_front(&Scheduler::GraceFor, &*scheduler)))
+      scheduler->OnLost(worker, 1);
     scheduler->Tick();
     runtime.Settle();
   }
@@ -113,7 +114,7 @@ TEST_F(SchedulerTest, TasksWaitForTheKeeperOfTheirRowsUnlessItIsLateOrLost) {
   // While the workers are busy, a late block may only be waiting its turn.
   for (int tick = 0; tick < 200; ++tick) Beat();
   EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre("c"));
-  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_underused(true);
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_idle_share(1);
   Beat();
   EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(2));
   EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
@@ -233,6 +234,88 @@ TEST_F(SchedulerTest, UnderChurnAWorkerHasTwoBlocksAndStoresTheirWay) {
   }
   EXPECT_THAT(OrdersFor("e").tasks(), SizeIs(4));
   EXPECT_THAT(OrdersFor("f").tasks(), SizeIs(2));
+}
+
+TEST_F(SchedulerTest, LossesThatCostNoBlockAreNoChurn) {
+  const Heartbeat fresh = says["a"];
+  for (const auto& [old, next] : {std::pair("a", "e"), std::pair("b", "f")}) {
+    says.erase(old);
+    runtime.Close(old);
+    says[next] = fresh;
+    Beat();
+  }
+  EXPECT_FALSE(OrdersFor("f").loses_blocks());
+}
+
+TEST_F(SchedulerTest, ChurnNarrowsNoElevatorsBlocks) {
+  plan.mutable_layout()->set_has_elevator(true);
+  plan.mutable_steps(kScoring)->set_tasks(100);
+  plan.mutable_steps(kScoring)->set_tasks_per_worker(4);
+  Lead({});
+  const Heartbeat fresh = says["a"];
+  ReadQueries();
+  for (const auto& [old, next] : {std::pair("a", "e"), std::pair("b", "f")}) {
+    says.erase(old);
+    runtime.Close(old);
+    says[next] = fresh;
+    Beat();
+  }
+  EXPECT_TRUE(OrdersFor("f").loses_blocks());
+  EXPECT_THAT(OrdersFor("f").tasks(), SizeIs(4));
+}
+
+// Its blocks take 5 s each, and the job some minutes.
+class LongBlocksTest : public SchedulerTest {
+ protected:
+  LongBlocksTest() {
+    plan.mutable_steps(kScoring)->set_tasks(200);
+    plan.mutable_steps(kScoring)->set_task_seconds(5);
+    Lead({});
+    ReadQueries();
+  }
+
+  void Pass(double seconds) {
+    for (const double end = runtime.Now() + seconds; runtime.Now() < end;) Beat();
+  }
+};
+
+TEST_F(LongBlocksTest, APauseThatIsShorterThanItsRepairCostsNoTask) {
+  const Address paused = WhoHas({kScoring, 0}).at(0);
+  auto heartbeat = says.extract(paused);
+  Pass(6);
+  says.insert(std::move(heartbeat));
+  Pass(1);
+  EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre(paused));
+  EXPECT_EQ(scheduler->Status().report().counters().workers_lost(), 0);
+}
+
+TEST_F(LongBlocksTest, WaitsThatEndInALossHaveABudget) {
+  const Heartbeat fresh = says["a"];
+  const double start = runtime.Now();
+  double last_wait = 0;
+  for (int death = 0; death < 20; ++death) {
+    const Address dead = says.begin()->first;
+    says.erase(dead);
+    says[std::format("new{:02}", death)] = fresh;
+    const double died_at = runtime.Now();
+    while (Routes().TakesPart(dead)) Beat();
+    last_wait = runtime.Now() - died_at;
+    EXPECT_TRUE(death > 0 || last_wait > 6);
+  }
+  EXPECT_LT(last_wait, 3);
+  EXPECT_LT(runtime.Now() - start, 20 * 2.2 + (runtime.Now() + scheduler->SecondsLeft()) / 12);
+}
+
+TEST_F(LongBlocksTest, AWorkerThatLacksTheStoreKeepsItsBlocksForAsLongAsTheyTake) {
+  const Address owner = WhoHas({kScoring, 0}).at(0);
+  says[owner].add_ready_stripes(0);
+  says[owner].set_trouble("no answer");
+  says[owner].set_trouble_seconds(20);
+  Pass(4);
+  EXPECT_TRUE(OrdersFor(owner).only_serves());
+  EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre(owner));
+  Pass(2);
+  EXPECT_THAT(OrdersFor(owner).tasks(), IsEmpty());
 }
 
 // No task ever ends, and each worker that dies comes back under a new address.
@@ -401,6 +484,16 @@ TEST_F(KeeperWithoutStoreTest, ItsRowsAreGivenUpIfTheyArriveDamaged) {
   says[keeper == "a" ? "b" : "a"].add_garbled(keeper);
   Beat();
   EXPECT_FALSE(Routes().TakesPart(keeper));
+}
+
+TEST_F(SchedulerTest, AWorkerThatSitsOutForItsCpuStillServesItsRows) {
+  ReadQueries();
+  const Address keeper = *Routes().KeeperOf(kReading, 0);
+  for (auto& [worker, heartbeat] : says) heartbeat.mutable_cores()->set_measure(worker == keeper ? 10 : 1);
+  says[keeper].mutable_cores()->set_complaint("slow");
+  Beat();
+  EXPECT_TRUE(OrdersFor(keeper).only_serves());
+  EXPECT_THAT(Routes().KeeperOf(kReading, 0), testing::Pointee(keeper));
 }
 
 TEST_F(SchedulerTest, AHomeWithoutTheStoreKeepsItsStripeUnlessItsCacheLacksAPart) {

@@ -55,34 +55,24 @@ std::vector<Address> AddWorkers(StripeCopies& placement, uint32_t count,
   return workers;
 }
 
-using Backlogs = StripeCopies::Backlogs;
+using Outlook = StripeCopies::Outlook;
 
-// Each worker's seconds are shared equally by its stripes.
-Backlogs BacklogsOf(const StripeCopies& placement, const std::map<Address, double>& seconds) {
-  Backlogs backlogs;
-  for (const auto& [worker, own] : seconds) {
-    const std::vector<uint32_t> stripes = StripesOf(placement, worker);
-    backlogs.workers[worker].is_idle = own == 0;
-    for (const uint32_t stripe : stripes) backlogs.workers[worker].waits[stripe] = own / stripes.size();
+// These hold the job up with all their stripes, and the others idle for half of their time.
+Outlook HeldUpBy(const StripeCopies& placement, const std::vector<Address>& slow) {
+  Outlook outlook;
+  for (const auto& [stripe, holders] : placement.Holders()) {
+    for (const Address& holder : holders) outlook.workers[holder].idle_share = 0.5;
   }
-  return backlogs;
+  for (const Address& holder : slow) {
+    const std::vector<uint32_t> stripes = StripesOf(placement, holder);
+    outlook.cases.push_back({holder, 0.5, stripes, stripes.size()});
+    outlook.workers[holder].idle_share = 0;
+  }
+  return outlook;
 }
 
-// After the backlogs have lasted for a few seconds.
-std::vector<uint32_t> Relieve(StripeCopies& placement, const Backlogs& backlogs, double now) {
-  std::vector<uint32_t> copied = placement.Relieve(backlogs, now - 3);
-  std::ranges::copy(placement.Relieve(backlogs, now), std::back_inserter(copied));
-  return copied;
-}
-
-std::vector<uint32_t> Relieve(StripeCopies& placement, const std::map<Address, double>& seconds, double now) {
-  return Relieve(placement, BacklogsOf(placement, seconds), now);
-}
-
-std::map<Address, double> Alike(const std::vector<Address>& workers, double seconds) {
-  std::map<Address, double> all;
-  for (const Address& worker : workers) all[worker] = seconds;
-  return all;
+std::vector<uint32_t> Relieve(StripeCopies& placement, const std::vector<Address>& slow, double now) {
+  return placement.Relieve(HeldUpBy(placement, slow), now);
 }
 
 void FinishLoads(StripeCopies& placement, double now) {
@@ -268,196 +258,162 @@ class EightHolders : public testing::Test {
 
   StripeCopies placement_{Timed(), 0, 1};
   std::vector<Address> workers_ = AddWorkers(placement_, 8);
-  std::map<Address, double> seconds_ = Alike(workers_, 0);
 };
 
-TEST_F(EightHolders, TheStripesOfOneThatIsFarBehindGetCopiesWhileAllAreBusy) {
+TEST_F(EightHolders, OneThatHoldsTheJobUpIsRelievedOfEachStripeOnce) {
   FinishLoads(placement_, 0);
-  seconds_ = Alike(workers_, 40);
-  seconds_["w3"] = 55;
-  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
-  seconds_["w3"] = 400;
-  EXPECT_THAT(placement_.Relieve(BacklogsOf(placement_, seconds_), 101), IsEmpty()) << "it may be a moment's";
-  const Backlogs backlogs = BacklogsOf(placement_, seconds_);
-  EXPECT_EQ(placement_.Relieve(backlogs, 104), StripesOf(placement_, "w3"));
-  EXPECT_THAT(Relieve(placement_, backlogs, 115), IsEmpty()) << "the copies are coming";
+  EXPECT_THAT(Relieve(placement_, {}, 100), IsEmpty());
+  EXPECT_EQ(Relieve(placement_, {"w3"}, 104), StripesOf(placement_, "w3"));
+  EXPECT_TRUE(placement_.AwaitsHelp("w3", 115));
+  EXPECT_THAT(Relieve(placement_, {"w3"}, 115), IsEmpty());
   FinishLoads(placement_, 116);
-  EXPECT_THAT(Relieve(placement_, backlogs, 130), IsEmpty()) << "their takers are not behind";
+  EXPECT_FALSE(placement_.AwaitsHelp("w3", 116));
+  EXPECT_THAT(Relieve(placement_, {"w3"}, 500), IsEmpty());
 }
 
-TEST_F(EightHolders, OneThatIsThroughBeforeACopyWouldBeGetsNoneThoughAllOthersAreIdle) {
+TEST_F(EightHolders, OnlyTheLongestLinesGetCopiesAndOnlyOnWorkersThatHaveTime) {
   FinishLoads(placement_, 0);
-  seconds_["w3"] = 10;
-  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
-  seconds_["w3"] = 16;
-  const std::vector<uint32_t> copied = Relieve(placement_, seconds_, 110);
-  ASSERT_THAT(copied, testing::SizeIs(1));
-  Orders orders;
-  for (const Address& worker : workers_) placement_.FillOrders(worker, orders);
-  for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
-}
-
-TEST_F(EightHolders, TheOneThatIsBehindGivesItsStripeItselfIfTheReadersLackItsRows) {
-  FinishLoads(placement_, 0);
-  seconds_["w3"] = 16;
-  Backlogs backlogs = BacklogsOf(placement_, seconds_);
-  backlogs.readers_lack_rows = true;
-  ASSERT_THAT(Relieve(placement_, backlogs, 110), testing::SizeIs(1));
-  Orders orders;
-  for (const Address& worker : workers_) placement_.FillOrders(worker, orders);
-  std::vector<Address> sources;
-  for (const auto& holding : orders.holdings())
-    std::ranges::copy(holding.sources(), std::back_inserter(sources));
-  EXPECT_THAT(sources, ElementsAre("w3"));
-}
-
-TEST_F(EightHolders, AShortQueueCountsForAllTheBlocksToComeButOnlyIdleWorkersHaveTimeForThose) {
-  FinishLoads(placement_, 0);
-  seconds_ = Alike(workers_, 0.1);
-  seconds_["w3"] = 2;
-  Backlogs backlogs = BacklogsOf(placement_, seconds_);
-  backlogs.blocks_to_come = 100;
-  EXPECT_THAT(Relieve(placement_, backlogs, 100), IsEmpty());
-  backlogs.workers["w5"].is_idle = true;
-  EXPECT_THAT(Relieve(placement_, backlogs, 110), testing::SizeIs(1));
+  Outlook outlook = HeldUpBy(placement_, {"w3"});
+  outlook.cases.at(0).most_copies = 1;
+  outlook.workers.clear();
+  EXPECT_THAT(placement_.Relieve(outlook, 100), IsEmpty());
+  outlook.workers["w2"].idle_share = 0.3;
+  outlook.workers["w5"].idle_share = 0.6;
+  EXPECT_THAT(placement_.Relieve(outlook, 110), ElementsAre(outlook.cases.at(0).stripes.at(0)));
   EXPECT_THAT(StripesOf(placement_, "w5"), testing::SizeIs(3));
+}
+
+TEST_F(EightHolders, TheOneThatIsBehindGivesItsStripeItselfOnlyIfTheReadersLackItsRows) {
+  FinishLoads(placement_, 0);
+  const auto sources_after = [&](const Address& slow, bool readers_lack_rows) {
+    Outlook outlook = HeldUpBy(placement_, {slow});
+    outlook.cases.at(0).most_copies = 1;
+    outlook.readers_lack_rows = readers_lack_rows;
+    EXPECT_THAT(placement_.Relieve(outlook, 110), testing::SizeIs(1));
+    Orders orders;
+    for (const Address& worker : workers_) placement_.FillOrders(worker, orders);
+    std::vector<Address> sources;
+    for (const auto& holding : orders.holdings())
+      std::ranges::copy(holding.sources(), std::back_inserter(sources));
+    return sources;
+  };
+  EXPECT_THAT(sources_after("w4", /*readers_lack_rows=*/false), IsEmpty());
+  EXPECT_THAT(sources_after("w3", /*readers_lack_rows=*/true), ElementsAre("w3"));
 }
 
 TEST_F(EightHolders, OneThatAloneLacksCpuTimeGetsCopiesWhileMostBlocksAreToCome) {
   FinishLoads(placement_, 0);
-  Backlogs backlogs = BacklogsOf(placement_, seconds_);
+  Outlook outlook{.most_blocks_are_to_come = true};
   const auto copies_after_a_look = [&] {
-    placement_.Relieve(backlogs, 100);
+    placement_.Relieve(outlook, 100);
     placement_.Repair(100);
     return placement_.reloads();
   };
-  backlogs.blocks_to_come = 3;
-  for (auto& says : backlogs.workers | std::views::values) says = {.slowness = 3, .lacks_cpu = true};
+  for (const Address& worker : workers_) outlook.workers[worker] = {.slowness = 3, .lacks_cpu = true};
   EXPECT_EQ(copies_after_a_look(), 0) << "all are as slow";
-  backlogs.workers["w3"] = {.slowness = 9};
+  outlook.workers["w3"] = {.slowness = 9};
   EXPECT_EQ(copies_after_a_look(), 0) << "it may be a moment's";
-  backlogs.workers["w3"].lacks_cpu = true;
-  backlogs.blocks_to_come = 0.5;
-  EXPECT_EQ(copies_after_a_look(), 0) << "the queues can tell";
-  backlogs.blocks_to_come = 3;
+  outlook.workers["w3"].lacks_cpu = true;
+  outlook.most_blocks_are_to_come = false;
+  EXPECT_EQ(copies_after_a_look(), 0) << "the others' idleness can tell";
+  outlook.most_blocks_are_to_come = true;
   const uint32_t copies = copies_after_a_look();
   for (const uint32_t stripe : StripesOf(placement_, "w3")) EXPECT_GT(Copies(placement_)[stripe], 1);
-  backlogs.workers["w3"].slowness = 10;
+  outlook.workers["w3"].slowness = 10;
   EXPECT_EQ(copies_after_a_look(), copies);
 }
 
 TEST_F(EightHolders, ALoadIsLateOnceItHasOutlastedMostOthersAndTheReading) {
   const std::vector<uint32_t> stuck = StripesOf(placement_, "w3");
-  EXPECT_THAT(Relieve(placement_, seconds_, 200), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, {}, 200), IsEmpty());
   for (const Address& worker : workers_) {
     for (const uint32_t stripe : StripesOf(placement_, worker)) {
       if (stripe != stuck.at(1)) placement_.NoteReady(worker, stripe, 200);
     }
   }
-  Backlogs reading = BacklogsOf(placement_, seconds_);
-  reading.awaits_store = true;
-  EXPECT_THAT(Relieve(placement_, reading, 300), IsEmpty());
-  EXPECT_THAT(Relieve(placement_, seconds_, 310), IsEmpty());
-  EXPECT_THAT(Relieve(placement_, seconds_, 315), ElementsAre(stuck.at(1)));
-  EXPECT_THAT(Relieve(placement_, seconds_, 340), IsEmpty());
-  EXPECT_THAT(Relieve(placement_, seconds_, 400), ElementsAre(stuck.at(1)));
+  EXPECT_THAT(placement_.Relieve({.awaits_store = true}, 300), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, {}, 310), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, {}, 315), ElementsAre(stuck.at(1)));
+  EXPECT_THAT(Relieve(placement_, {}, 340), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, {}, 400), ElementsAre(stuck.at(1)));
 }
 
 TEST_F(EightHolders, ACopyThatNeverLoadsIsGivenUp) {
   FinishLoads(placement_, 0);
-  seconds_["w3"] = 400;
-  const Backlogs backlogs = BacklogsOf(placement_, seconds_);
-  EXPECT_EQ(Relieve(placement_, backlogs, 100), StripesOf(placement_, "w3"));
-  EXPECT_EQ(Relieve(placement_, backlogs, 200), StripesOf(placement_, "w3"));
+  EXPECT_EQ(Relieve(placement_, {"w3"}, 100), StripesOf(placement_, "w3"));
+  EXPECT_EQ(Relieve(placement_, {"w3"}, 200), StripesOf(placement_, "w3"));
 }
 
-TEST_F(EightHolders, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
+TEST_F(EightHolders, NoHolderIsRelievedWhileALostStripeIsRebuilt) {
   FinishLoads(placement_, 0);
-  seconds_["w3"] = 100;
-  placement_.Remove(seconds_.extract("w0").key());
+  placement_.Remove("w0");
   placement_.Repair(90);
-  EXPECT_THAT(Relieve(placement_, seconds_, 100), IsEmpty());
+  EXPECT_THAT(Relieve(placement_, {"w3"}, 100), IsEmpty());
   FinishLoads(placement_, 100);
-  EXPECT_THAT(Relieve(placement_, seconds_, 104), testing::Not(IsEmpty()));
+  EXPECT_THAT(Relieve(placement_, {"w3"}, 104), testing::Not(IsEmpty()));
+}
+
+TEST_F(EightHolders, OneThatReturnsCallsOffTheRepairsOfItsStripesOnce) {
+  FinishLoads(placement_, 0);
+  const std::vector<uint32_t> own = StripesOf(placement_, "w0");
+  for (const bool is_first : {true, false}) {
+    placement_.Remove("w0");
+    placement_.Repair(90);
+    placement_.Add("w0", Holding({own.at(0), own.at(1)}), 91);
+    placement_.Repair(91);
+    EXPECT_TRUE(placement_.Ready());
+    for (const uint32_t stripe : own) EXPECT_EQ(Copies(placement_)[stripe] == 1, is_first);
+  }
 }
 
 TEST(StripeCopies, AWholeQuarterOfSlowHoldersIsRelieved) {
   StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
-  const std::map<Address, double> seconds{{"a", 0}, {"b", 0}, {"c", 0}, {"slow", 100}};
-  for (uint32_t stripe = 0; const Address& worker : seconds | std::views::keys)
+  for (uint32_t stripe = 0; const char* worker : {"a", "b", "c", "slow"})
     placement.Add(worker, Holding({stripe++}), 0);
   placement.StartLoading(0);
-  EXPECT_THAT(Relieve(placement, seconds, 100), ElementsAre(3));
+  EXPECT_THAT(Relieve(placement, {"slow"}, 100), ElementsAre(3));
 }
 
-TEST(StripeCopies, TheCopyOfASlowHolderHardlyCounts) {
-  const auto copied_beside = [](double seconds_of_other) {
-    StripeCopies placement(LayoutOf(5, 1, 2), 0, 1);
-    std::map<Address, double> seconds{{"a", 20}, {"b", 20}, {"c", 20}, {"d", 20}, {"e", 20}};
-    for (uint32_t stripe = 0; const Address& worker : seconds | std::views::keys)
-      placement.Add(worker, Holding({stripe++}), 0);
-    placement.Add("other", Holding({4}), 0);
-    seconds["other"] = seconds_of_other;
-    placement.StartLoading(0);
-    return Relieve(placement, seconds, 100);
-  };
-  EXPECT_THAT(copied_beside(20), IsEmpty());
-  EXPECT_THAT(copied_beside(200), ElementsAre(4));
-}
-
-TEST(StripeCopies, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
+TEST(StripeCopies, AFullWorkerDropsASecondCopyToRelieveAnotherButNeverARelief) {
   StripeCopies placement(LayoutOf(5, 1, 1), 0, 1);
-  std::map<Address, double> seconds;
   for (const auto& [worker, stripe] :
-       std::map<Address, uint32_t>{{"a", 0}, {"b", 0}, {"c", 1}, {"d", 2}, {"slow", 3}, {"slower", 4}}) {
+       std::map<Address, uint32_t>{{"a", 0}, {"b", 0}, {"c", 1}, {"d", 2}, {"slow", 3}, {"slower", 4}})
     placement.Add(worker, Holding({stripe}), 0);
-    seconds[worker] = 0;
-  }
   placement.StartLoading(0);
-  seconds["slow"] = 100;
-  EXPECT_THAT(Relieve(placement, seconds, 100), ElementsAre(3));
+  EXPECT_THAT(Relieve(placement, {"slow"}, 100), ElementsAre(3));
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 2, 1));
-  for (const char* worker : {"a", "b"}) placement.NoteReady(worker, 3, 101);
-  std::swap(seconds["slow"], seconds["slower"]);
-  EXPECT_THAT(Relieve(placement, seconds, 200), IsEmpty());
-  seconds["slower"] = 200;
-  EXPECT_THAT(Relieve(placement, seconds, 300), ElementsAre(4));
-  EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 1, 2));
+  FinishLoads(placement, 101);
+  EXPECT_THAT(Relieve(placement, {"slower"}, 200), IsEmpty());
 }
 
-TEST(StripeCopies, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHaveHadTheirChance) {
+TEST(StripeCopies, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopies) {
   std::vector<float> loads(600, 1);
   loads[7] = 10;
   StripeCopies placement(LayoutOf(loads.size(), 6, 8), 0, 1);
-  Backlogs backlogs = BacklogsOf(placement, Alike(AddWorkers(placement, 100, loads), 0));
-  const auto fall_behind = [&](double now) {
-    FinishLoads(placement, now);
-    const std::vector<Address> holders = placement.Holders().at(7);
-    for (const Address& holder : holders) backlogs.workers[holder].waits[7] = 100;
-    return holders.size();
-  };
-  const size_t copies = fall_behind(0);
+  AddWorkers(placement, 100, loads);
+  FinishLoads(placement, 0);
+  const size_t copies = Copies(placement)[7];
   ASSERT_GT(copies, 1);
-  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(7));
-  EXPECT_THAT(Relieve(placement, backlogs, 104), IsEmpty());
-  EXPECT_EQ(fall_behind(104), 2 * copies);
-  EXPECT_THAT(Relieve(placement, backlogs, 110), ElementsAre(7));
+  Outlook outlook = HeldUpBy(placement, placement.Holders().at(7));
+  for (HoldUps::Case& each : outlook.cases) each.stripes = {7};
+  for (const double now : {100, 110, 120}) {
+    placement.Relieve(outlook, now);
+    FinishLoads(placement, now);
+  }
+  EXPECT_EQ(Copies(placement)[7], 2 * copies);
 }
 
-TEST(StripeCopies, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
+TEST(StripeCopies, ManyHoldersAreRelievedAFewAtATimeAndTheWorstFirst) {
   StripeCopies placement(LayoutOf(9 * 640, 9, 13), 0, 1);
-  std::map<Address, double> seconds;
-  for (int place = 0; const Address& worker : AddWorkers(placement, 640))
-    seconds[worker] = ++place < 100 ? 90 : 0;
-  seconds["w50"] = 180;
+  std::vector<Address> slow = AddWorkers(placement, 640);
+  slow.resize(100);
   FinishLoads(placement, 0);
-  const Backlogs backlogs = BacklogsOf(placement, seconds);
-  const std::vector<uint32_t> worst = StripesOf(placement, "w50");
-  EXPECT_THAT(Relieve(placement, backlogs, 100), testing::IsSupersetOf(worst));
-  EXPECT_THAT(Relieve(placement, backlogs, 104), IsEmpty());
+  const Outlook outlook = HeldUpBy(placement, slow);
+  EXPECT_THAT(placement.Relieve(outlook, 100), testing::IsSupersetOf(outlook.cases.at(0).stripes));
+  EXPECT_THAT(placement.Relieve(outlook, 104), IsEmpty());
   EXPECT_EQ(placement.reloads(), 40);
   FinishLoads(placement, 104);
-  EXPECT_THAT(Relieve(placement, backlogs, 108), testing::SizeIs(40));
+  EXPECT_THAT(placement.Relieve(outlook, 108), testing::SizeIs(40));
 }
 
 TEST(StripeCopies, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
@@ -558,10 +514,9 @@ TEST(StripeCopies, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
   placement.Add("b", Holding({1}), 0);
   placement.Add("slow", Holding({2}), 0);
   placement.StartLoading(0);
-  EXPECT_THAT(Relieve(placement, {{"a", 0}, {"b", 0}, {"slow", 100}}, 100), IsEmpty());
+  EXPECT_THAT(Relieve(placement, {"slow"}, 100), IsEmpty());
   for (const char* worker : {"c", "d"}) placement.Add(worker, Holding({0}), 0);
-  EXPECT_THAT(Relieve(placement, {{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}, {"slow", 100}}, 200),
-              ElementsAre(2));
+  EXPECT_THAT(Relieve(placement, {"slow"}, 200), ElementsAre(2));
   EXPECT_THAT(Copies(placement), ElementsAre(2, 1, 2));
 }
 
