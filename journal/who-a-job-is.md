@@ -1,4 +1,4 @@
-# A job is known by its output and its first try (overruled in part by [the notes beside links](bugs/switched-links.md))
+# A job is known by its output and its first try (overruled in part by [a look at the link before the commit](bugs/switched-links.md))
 
 ## The problem
 
@@ -63,8 +63,8 @@ output itself is a link, the note also lies beside it, hidden. A retry that ends
 from there. The tests are in `tests/e2e/outputs/test_switched_links.py`.
 
 Links higher up get no note beside them, since they may be `/home` or `/data`. Nor is a job halted when its link is
-switched: that would leave an unfinished job at the old file, and the switch can still come just before the commit. Both
-gaps were [closed later](bugs/switched-links.md).
+switched: that would leave an unfinished job at the old file, and the switch can still come just before the commit. The
+first gap is in `tests/known_issues/test_switched_link.py`. The second was [closed later](bugs/switched-links.md).
 
 ## The cost
 

@@ -107,8 +107,6 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
     if (error.kind() != ErrorKind::kUnavailable) command.NoteRefusal();
     throw;
   }
-  if (!settings.job_id.empty()) command.NoteTurn(status.submitted_us());
-  command.NoteAcceptance();
   if (!settings.job_id.empty() && HasEnded(status)) {
     spdlog::warn("job {} has already ended, and this is its report; to run it again, give a new --job-id",
                  job_id);
@@ -122,10 +120,15 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, Console& cons
   return client.Cancel(job_id, [&](const JobStatus& latest) { Show(latest, progress, console); }, submitted);
 }
 
-// A command that must wait for its output keeps its place.
-JobSettings WithResolvedOutput(JobSettings settings, WaitingCommand& command) {
+// A command that must wait for its output keeps its place. Tells whether the path passes a link.
+bool ResolveOutput(JobSettings& settings, WaitingCommand& command) {
   StorePatience patience(settings);
-  const auto resolve = [&] { settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec); };
+  const std::string out = settings.spec.out();
+  bool is_linked = false;
+  const auto resolve = [&] {
+    is_linked = EndOfLinks(out) != out;
+    settings.spec = ResolveLinkedOutput(*OpenStore(), settings.spec);
+  };
   while (const auto fault = FaultOf(resolve, /*gives_up=*/true)) {
     if (fault->kind() != ErrorKind::kUnavailable) {
       command.NoteRefusal();
@@ -136,7 +139,7 @@ JobSettings WithResolvedOutput(JobSettings settings, WaitingCommand& command) {
     patience(status);
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
-  return settings;
+  return is_linked;
 }
 
 // A link that is out of sight may be on a share that is away.
@@ -157,19 +160,23 @@ bool HasLostToAnEarlierJob(const JobSpec& spec, const JobStatus& accepted, const
 }
 
 // The command's rows are still to be written, by another job.
-struct BeginAgain {};
+struct BeginAgain {
+  std::optional<JobStatus> left;  // The job at the file that its link has left.
+};
 
 // Empty if it was interrupted, which it has reported. Throws BeginAgain.
 std::optional<JobStatus> RunOnce(const JobSettings& settings, const std::string& out, WaitingCommand& command,
-                                 Console& console) {
+                                 bool is_linked, Console& console) {
   Client client = StartInProcess(settings.spec, out, settings.machine, settings.cluster.patience_seconds);
   const char* hint = "run the same command again to go on from here";
   std::optional<JobStatus> status;
   try {
     status = Submit(client, settings.job_id, settings, command, console);
+    // Once a link is switched, only the note leads a retry to the job's turn.
+    if (!is_linked) command.NoteAcceptance();
     StorePatience patience(settings);
     JobStatus ending = AwaitEnding(client, *status, console, [&](const JobStatus& latest) {
-      if (latest.has_store_fault() && IsSwitched(out, settings.spec.out())) throw BeginAgain();
+      if (latest.has_store_fault() && IsSwitched(out, settings.spec.out())) throw BeginAgain{latest};
       patience(latest);
     });
     if (HasLostToAnEarlierJob(settings.spec, *status, ending)) throw BeginAgain();
@@ -192,21 +199,27 @@ std::optional<JobStatus> RunOnce(const JobSettings& settings, const std::string&
   }
 }
 
-// Readers go by the link. If that is switched, the job stays at the old file like an interrupted one, and the
-// command begins again with its place in the order.
+// Readers go by the link. If that is switched, the command begins again with its place in the order. Its note
+// stays until it has committed where they look.
 void RunInProcess(const JobSettings& asked, Console& console) {
   const std::string& out = asked.spec.out();
+  const int64_t began_us = absl::ToUnixMicros(absl::Now());
   for (WaitingCommand command(asked.job_id, asked.spec);; command.BeginAgain()) {
-    const JobSettings settings = WithResolvedOutput(asked, command);
+    JobSettings settings = asked;
+    const bool is_linked = ResolveOutput(settings, command);
     std::optional<JobStatus> ending;
     try {
-      ending = RunOnce(settings, out, command, console);
-    } catch (const BeginAgain&) {
+      ending = RunOnce(settings, out, command, is_linked, console);
+    } catch (const BeginAgain& again) {
+      if (again.left) LeaveFile(*OpenStore(), settings.spec, again.left->job_id());
       continue;
     }
     if (!ending) return;
-    const bool has_rows = ending->state() == JobStatus::COMMITTED || ending->state() == JobStatus::SUPERSEDED;
+    const bool has_committed = ending->state() == JobStatus::COMMITTED;
+    const bool has_rows = has_committed || ending->state() == JobStatus::SUPERSEDED;
     if (has_rows && IsSwitched(out, settings.spec.out())) continue;
+    if (has_committed) command.NoteAcceptance();
+    if (ending->submitted_us() < began_us) command.NoteEarlierTurn();
     ending->set_out(out);
     return ReportOutcome(*ending, console);
   }
@@ -234,6 +247,7 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
     {
       WaitingCommand command(job_id, settings.spec, client.key());
       accepted = Submit(client, job_id, settings, command, console);
+      command.NoteAcceptance();
     }
     if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
     if (accepted->late()) spdlog::warn("{}", DescribeLateness(*accepted));

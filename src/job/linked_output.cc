@@ -6,6 +6,7 @@
 
 #include "delta/clean.h"
 #include "job/commit.h"
+#include "job/ledger.h"
 #include "job/turn.h"
 #include "plan/folders.h"
 #include "store/access.h"
@@ -76,6 +77,16 @@ void GatherRecords(Store& store, const JobSpec& spec) {
 
 bool LeadsTo(const std::string& link, const std::string& file) {
   return FileBehindLinks(link) == file || IsSamePlace(EndOfLinks(link), file);
+}
+
+void LeaveFile(Store& store, const JobSpec& spec, const std::string& job_id) {
+  const auto leave = [&] {
+    const auto plan = Ledger(store, LocalStateUrl(spec)).ReadPlan(job_id);
+    if (!plan) return;
+    store.Delete(JobMarkerUrl(*plan));
+    store.DeleteFolder(PartRoot(*plan));
+  };
+  FaultOf(leave, /*gives_up=*/true);
 }
 
 }  // namespace nearjoin

@@ -20,4 +20,8 @@ void GatherRecords(Store& store, const JobSpec& spec);
 // Also if the file has been deleted.
 bool LeadsTo(const std::string& link, const std::string& file);
 
+// For a job whose link has left its file. Without its marker the run can never commit there, and no clean-up
+// cancels its id. Its plan keeps its turn, in case the link comes back.
+void LeaveFile(Store& store, const JobSpec& spec, const std::string& job_id);
+
 }  // namespace nearjoin

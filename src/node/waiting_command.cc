@@ -20,9 +20,7 @@
 #include "job/admission.h"
 #include "job/commit.h"
 #include "node/cluster_access.h"
-#include "node/link_notes.h"
 #include "plan/folders.h"
-#include "plan/spec.h"
 #include "store/access.h"
 #include "store/posix_files.h"
 #include "store/url.h"
@@ -34,6 +32,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStem = "nearjoin-waiting-";
 constexpr const char* kSharedFolder = "/dev/shm";
+constexpr const char* kHidden = ".";
 constexpr size_t kSignatureBytes = 16;
 constexpr std::chrono::weeks kLifeOfANote{1};
 constexpr std::chrono::seconds kPatienceWithAFolder{5};
@@ -53,15 +52,10 @@ int64_t MicrosSinceBoot() {
   return absl::ToInt64Microseconds(absl::DurationFromTimespec(now));
 }
 
-std::string EndOrSpelling(std::string out) {
-  FaultOf([&] { out = EndOfLinks(out); }, /*gives_up=*/true);
-  return out;
-}
-
 // Links may be out of sight or lead elsewhere for a retry, so the spelling is a name too.
-std::set<std::string> NamesOfJob(const std::string& job_id, JobSpec spec, const std::string& end) {
+std::set<std::string> NamesOfJob(const std::string& job_id, JobSpec spec) {
   std::set<std::string> names{job_id + " " + EssenceOf(spec)};
-  spec.set_out(end);
+  FaultOf([&] { spec.set_out(EndOfLinks(spec.out())); }, /*gives_up=*/true);
   names.insert(job_id + " " + EssenceOf(spec));
   return names;
 }
@@ -107,20 +101,24 @@ struct Notes {
   std::map<std::string, int64_t> ages_us;  // Of the others, by name.
 };
 
-Notes LeaveAndRead(const fs::path& folder, const std::vector<std::string>& names, bool is_signed) {
+Notes LeaveAndRead(const fs::path& folder, const std::string& prefix, const std::vector<std::string>& names,
+                   bool is_signed) {
   Notes notes;
   std::error_code error;
   fs::create_directories(folder, error);
-  const bool is_public = IsPublicFolder(folder);
+  const bool is_public = folder == kSharedFolder ||
+                         (fs::status(folder, error).permissions() & fs::perms::sticky_bit) != fs::perms::none;
   for (const std::string& name : names) {
-    const fs::path note = folder / name;
+    const fs::path note = folder / (prefix + name);
     if (posix::Descriptor(note, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR).is_open()) notes.own.push_back(note);
   }
   // By the clock that has stamped the others.
   const auto now = fs::last_write_time(notes.own.empty() ? fs::path() : notes.own.front(), error);
   const bool has_clock = !error;
   for (fs::directory_iterator note(folder, error), end; !error && note != end; note.increment(error)) {
-    const std::string name = note->path().filename();
+    std::string name = note->path().filename();
+    if (!name.starts_with(prefix)) continue;
+    name.erase(0, prefix.size());
     if (!name.starts_with(kStem) || std::ranges::count(names, name) > 0) continue;
     std::error_code gone;
     const auto written = note->last_write_time(gone);
@@ -138,15 +136,17 @@ Notes LeaveAndRead(const fs::path& folder, const std::vector<std::string>& names
 
 // Any of these may be refused. With none, a retry has only its own time.
 WaitingCommand::WaitingCommand(const std::string& job_id, const JobSpec& spec, const std::string& key)
-    : job_id_(job_id), spec_(WithoutListings(spec)), began_us_(MicrosSinceBoot()), clock_(NameOfClock()) {
+    : began_us_(MicrosSinceBoot()), clock_(NameOfClock()) {
   if (job_id.empty()) return;
-  end_ = EndOrSpelling(spec.out());
-  names_of_job_ = NamesOfJob(job_id, spec_, end_);
+  names_of_job_ = NamesOfJob(job_id, spec);
   const bool has_home = VisitFolder(WaitingCommandsFolder(), "", /*leaves_note=*/true);
   VisitFolder(kSharedFolder, key, /*leaves_note=*/!key.empty() || !has_home);
-  link_note_at_home_ = (has_home ? WaitingCommandsFolder() : kSharedFolder) /
-                       std::format("{}link-{}", kStem, NameOfLinkNote(job_id, spec_));
-  if (key.empty()) return;
+  if (key.empty()) {
+    bool is_link = false;
+    FaultOf([&] { is_link = IsLink(spec.out()); }, /*gives_up=*/true);
+    if (is_link) VisitFolder(fs::path(spec.out()).parent_path(), key, /*leaves_note=*/true, kHidden);
+    return;
+  }
   std::ifstream sockets("/proc/net/unix");
   for (std::string word; sockets >> word;) Follow(word.substr(1), key, 0);  // It begins with '@'.
   for (const std::string& name : SignedNames(key, std::format("{}-{}", began_us_, clock_)))
@@ -155,8 +155,7 @@ WaitingCommand::WaitingCommand(const std::string& job_id, const JobSpec& spec, c
 
 WaitingCommand::~WaitingCommand() { std::ranges::for_each(sockets_, close); }
 
-CommandAge WaitingCommand::Age() {
-  if (!job_id_.empty()) FollowLinkNotes();
+CommandAge WaitingCommand::Age() const {
   return {static_cast<double>(MicrosSinceBoot() - began_us_ + head_start_us_) / 1e6,
           static_cast<double>(head_start_us_) / 1e6};
 }
@@ -164,16 +163,7 @@ CommandAge WaitingCommand::Age() {
 void WaitingCommand::BeginAgain() {
   const int64_t first_us = std::exchange(began_us_, MicrosSinceBoot());
   head_start_us_ += began_us_ - first_us;
-}
-
-void WaitingCommand::NoteTurn(int64_t turn) {
-  if (!link_notes_.empty() && EndOrSpelling(spec_.out()) != end_) end_.clear();
-  for (const fs::path& note : link_notes_) {
-    UnlessItHangs([=, end = end_] {
-      WriteLinkNote(note, turn, end);
-      return true;
-    });
-  }
+  std::ranges::move(std::exchange(own_notes_, {}), std::back_inserter(earlier_notes_));
 }
 
 void WaitingCommand::NoteAcceptance() {
@@ -183,28 +173,18 @@ void WaitingCommand::NoteAcceptance() {
 
 void WaitingCommand::NoteRefusal() { Remove(std::exchange(own_notes_, {})); }
 
-void WaitingCommand::FollowLinkNotes() {
-  std::vector<fs::path> notes{link_note_at_home_};
-  std::string end = spec_.out();
-  const auto find = [&] {
-    end = EndOfLinks(spec_.out());
-    std::ranges::move(NotesBesideLinks(job_id_, spec_), std::back_inserter(notes));
-  };
-  FaultOf(find, /*gives_up=*/true);
-  if (end != spec_.out()) link_notes_ = notes;
-  for (const fs::path& note : notes) {
-    const int64_t age_us = UnlessItHangs([=] { return AgeInLinkNote(note, end); }).value_or(0);
-    if (age_us == 0) continue;
-    head_start_us_ = std::max(head_start_us_, age_us - (MicrosSinceBoot() - began_us_));
-    end_.clear();
-  }
+void WaitingCommand::NoteEarlierTurn() {
+  std::erase_if(own_notes_,
+                [](const fs::path& note) { return !note.filename().string().starts_with(kHidden); });
+  Remove(std::exchange(own_notes_, {}));
 }
 
-bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note) {
+bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key, bool leaves_note,
+                                 const std::string& prefix) {
   const auto names =
       leaves_note ? SignedNames(key, std::format("{}-{}", began_us_, clock_)) : std::vector<std::string>();
   const Notes notes =
-      UnlessItHangs([=] { return LeaveAndRead(folder, names, !key.empty()); }).value_or(Notes());
+      UnlessItHangs([=] { return LeaveAndRead(folder, prefix, names, !key.empty()); }).value_or(Notes());
   std::ranges::copy(notes.own, std::back_inserter(own_notes_));
   std::set<std::string> times;
   for (const auto& [name, age_us] : notes.ages_us) {
@@ -212,7 +192,7 @@ bool WaitingCommand::VisitFolder(const fs::path& folder, const std::string& key,
   }
   // A command's notes under the job's other names go with the one that was found.
   for (const std::string& name : notes.ages_us | std::views::keys) {
-    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / name);
+    if (times.contains(TimeIn(name))) earlier_notes_.push_back(folder / (prefix + name));
   }
   return !notes.own.empty();
 }

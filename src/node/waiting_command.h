@@ -2,8 +2,8 @@
 // leader may have heard that command, so it leaves its time in the name of a note. The one in its home
 // reaches containers that share that, and the one in shared memory all users of the machine. They stay until
 // the job is accepted, or for a week. While it lives, an abstract socket reaches its network namespace too.
-// From then on the output has the job's turn, and so do the links to it (node/link_notes.h). For a link whose
-// folder takes no note, the home keeps one for a week.
+// Without a cluster, an output that is a link has a hidden one beside it, which reaches all who use that
+// link.
 #pragma once
 
 #include <cstdint>
@@ -30,30 +30,26 @@ class WaitingCommand {
   WaitingCommand(const WaitingCommand&) = delete;
   WaitingCommand& operator=(const WaitingCommand&) = delete;
 
-  // Just before each submit, since it looks at the links.
-  CommandAge Age();
+  CommandAge Age() const;
   // What follows counts as a retry of the command so far.
   void BeginAgain();
 
-  // Beside the links on its output's path.
-  void NoteTurn(int64_t turn);
   // Records that any retry will find have its turn now.
   void NoteAcceptance();
   // It takes no place, but an earlier command keeps its own.
   void NoteRefusal();
+  // The job's turn is an earlier command's, so this one leaves nothing in the link's folder.
+  void NoteEarlierTurn();
 
  private:
   // False if its own note could not be left.
-  bool VisitFolder(const std::filesystem::path& folder, const std::string& key, bool leaves_note);
-  void FollowLinkNotes();
+  bool VisitFolder(const std::filesystem::path& folder, const std::string& key, bool leaves_note,
+                   const std::string& prefix = "");
   // One for each name of the job.
   std::vector<std::string> SignedNames(const std::string& key, const std::string& time) const;
   // Whether that is a name for this job. `age_us` counts if its time is by another clock.
   bool Follow(const std::string& name, const std::string& key, int64_t age_us);
 
-  const std::string job_id_;
-  const JobSpec spec_;
-  std::string end_;  // Where its path leads. Empty once that has been several places.
   int64_t began_us_;
   const std::string clock_;
   std::set<std::string> names_of_job_;
@@ -61,8 +57,6 @@ class WaitingCommand {
   std::vector<int> sockets_;
   std::vector<std::filesystem::path> own_notes_;
   std::vector<std::filesystem::path> earlier_notes_;
-  std::filesystem::path link_note_at_home_;
-  std::vector<std::filesystem::path> link_notes_;
 };
 
 }  // namespace nearjoin

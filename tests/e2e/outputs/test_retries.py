@@ -116,8 +116,7 @@ def test_records_that_0_4_0_left_beside_a_link_are_found(nearjoin, join, linked,
 
     nearjoin.run(*join, out, *NIGHT, code=SUPERSEDED if is_replaced else 0)
     assert k_of(file) == (2 if is_replaced else 1)
-    names = [".nearjoin-turns"] * by_link + ["latest.parquet", "share"]
-    assert sorted(path.name for path in link.parent.iterdir()) == names
+    assert sorted(path.name for path in link.parent.iterdir()) == ["latest.parquet", "share"]
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])

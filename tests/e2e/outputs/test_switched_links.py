@@ -1,14 +1,13 @@
-"""A job has one turn, wherever the links on its output's path lead."""
+"""A job without a cluster has one turn, wherever the links on its output's path lead."""
 
 import shutil
 import signal
 import time
 
 import pytest
-from defects import A_PART, THE_VERDICT, killed_at, paused_after
+from defects import A_PART, A_QUEUED_JOB, THE_VERDICT, killed_at, paused_after
 from harness import SUPERSEDED, UNAVAILABLE
-from test_outputs import AS_NOBODY
-from test_retries import NIGHT, SMALL, elsewhere, k_of, needs_root
+from test_retries import NIGHT, elsewhere, k_of
 
 TO_A_FILE = ("latest.parquet", "latest.parquet", "out.parquet")
 TO_A_TABLE = ("latest", "latest", "out")
@@ -39,10 +38,6 @@ def let_commands_differ():
         (*TO_A_TABLE, "killed elsewhere"),
         ("current/out.parquet", "current", ".", "killed"),
         (*TO_A_FOLDER, "killed"),
-        (*TO_A_FOLDER, "killed elsewhere"),
-        (*TO_A_FILE, "committed"),
-        (*TO_A_TABLE, "committed"),
-        (*TO_A_FOLDER, "committed elsewhere"),
     ],
 )
 def test_a_retry_after_a_switch_replaces_no_later_result(nearjoin, join, tmp_path, out, link, target, first):
@@ -55,8 +50,6 @@ def test_a_retry_after_a_switch_replaces_no_later_result(nearjoin, join, tmp_pat
         nearjoin.run(*join, out, "-k", 4)
         job.send_signal(signal.SIGCONT)
         assert job.wait(60) == SUPERSEDED
-    elif "committed" in first:
-        nearjoin.run(*join, out, *NIGHT)
     else:
         killed_at(nearjoin, A_PART, *join, out, *NIGHT)
     let_commands_differ()
@@ -98,6 +91,7 @@ def test_the_file_that_a_link_has_left_stays(nearjoin, join, files, moment, job_
     point(link, green)
     job.send_signal(signal.SIGCONT)
     assert (job.wait(60), k_of(green), k_of(blue)) == (0, 1, 3)
+    assert not list(link.parent.rglob(A_PART))
 
     point(link, blue)
     nearjoin.run(*join, link, "-k", 1, *job_id)
@@ -125,60 +119,64 @@ def test_a_repeat_after_a_switch_replaces_an_earlier_result(nearjoin, join, file
     assert k_of(green) == 1
 
 
-def test_a_link_has_the_turn_of_the_job_and_not_of_its_repeat(nearjoin, join, files):
+@pytest.mark.parametrize("is_replaced", [True, False])
+@pytest.mark.parametrize("moment", [A_PART, THE_VERDICT], ids=["part", "verdict"])
+def test_a_clean_up_of_the_old_file_cancels_no_id(nearjoin, join, files, moment, is_replaced):
     link, blue, green = files
-    nearjoin.run(*join, blue, *NIGHT)
-    let_commands_differ()
-    nearjoin.run(*join, green, "-k", 2)
-    nearjoin.run(*join, link, *NIGHT)
+    job = paused_after(nearjoin, moment, *join, link, *NIGHT)
     point(link, green)
-    nearjoin.run(*join, link, *NIGHT, code=SUPERSEDED)
-    assert k_of(green) == 2
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(60) == 0
+    nearjoin.run("clean", "--out", blue, "--retention", "0s", "--delete")
+
+    point(link, blue)
+    if is_replaced:
+        nearjoin.run(*join, link, "-k", 2)
+    nearjoin.run(*join, link, *NIGHT, code=SUPERSEDED if is_replaced else 0)
+    assert k_of(blue) == (2 if is_replaced else 1)
 
 
-def test_so_it_has_for_the_next_cluster(nearjoin, start_cluster, join, files):
+def test_a_job_has_its_turn_beside_the_link_once_it_is_accepted(nearjoin, join, files, tmp_path):
     link, _, green = files
-    nearjoin.run(*join, link, *NIGHT, "--cluster", start_cluster(1, *SMALL).file)
+    killed_at(nearjoin, A_QUEUED_JOB, *join, link, *NIGHT)
     let_commands_differ()
     point(link, green)
     nearjoin.run(*join, link, "-k", 2)
-    nearjoin.run(*join, link, *NIGHT, "--cluster", start_cluster(1, *SMALL).file, code=SUPERSEDED)
+    nearjoin.run(*join, link, *NIGHT, code=SUPERSEDED, env={"XDG_STATE_HOME": tmp_path / "other home"})
     assert k_of(green) == 2
 
 
-def test_a_link_that_a_file_has_replaced_counts_as_switched(nearjoin, join, files):
-    link, _, green = files
-    nearjoin.run(*join, link, *NIGHT)
-    let_commands_differ()
-    nearjoin.run(*join, green, "-k", 2)
-    green.rename(link)
-    nearjoin.run(*join, link, *NIGHT, code=SUPERSEDED)
-    assert k_of(link) == 2
+@pytest.mark.parametrize("earlier", ["ended", "running"])
+def test_one_id_has_a_new_turn_in_each_nights_folder(nearjoin, join, tmp_path, earlier):
+    out = tmp_path / "current/out"
+    for night in "monday", "tuesday":
+        (tmp_path / night).mkdir()
+        point(out.parent, night)
+        if earlier == "running":
+            preview = paused_after(nearjoin, A_PART, *join, out, "-k", 2)
+        else:
+            nearjoin.run(*join, out, "-k", 2)
+        let_commands_differ()
+        nearjoin.run(*join, out, *NIGHT)
+        if earlier == "running":
+            preview.send_signal(signal.SIGCONT)
+            assert preview.wait(60) == SUPERSEDED
+        assert k_of(out) == 1
 
 
-@needs_root
-def test_the_home_has_the_turn_if_the_links_folder_is_read_only(nearjoin, join, tmp_path):
-    link = tmp_path / "current"
-    for folder in "blue", "green", "home":
-        (tmp_path / folder).mkdir()
-        shutil.chown(tmp_path / folder, 65534)
-    night = [*join, link / "out", *NIGHT, "--scratch-size", 0]
-    nobody = {"launcher": AS_NOBODY, "env": {"XDG_STATE_HOME": tmp_path / "home"}}
-    point(link, "blue")
-    nearjoin.run(*night, **nobody)
-    let_commands_differ()
-    point(link, "green")
-    nearjoin.run(*join, link / "out", "-k", 2, "--scratch-size", 0, **nobody)
-    nearjoin.run(*night, **nobody, code=SUPERSEDED)
-    assert not (tmp_path / ".nearjoin-turns").exists()
+def test_a_folder_of_links_has_nothing_else_for_its_readers(nearjoin, join, files, tmp_path):
+    (results := tmp_path / "results").mkdir()
+    for file in files[1:]:
+        point(results / file.name, file)
+        nearjoin.run(*join, results / file.name, *NIGHT)
+    assert sorted(path.name for path in results.iterdir()) == ["blue.parquet", "green.parquet"]
 
 
-@pytest.mark.parametrize("first", ["killed", "committed"])
-def test_dropping_a_table_frees_its_ids_behind_a_link_too(nearjoin, join, tmp_path, first):
+def test_dropping_a_table_frees_a_committed_id_behind_a_link_too(nearjoin, join, tmp_path):
     (tmp_path / "blue").mkdir()
     point(tmp_path / "current", "blue")
     out = tmp_path / "current/out"
-    killed_at(nearjoin, A_PART, *join, out, *NIGHT) if first == "killed" else nearjoin.run(*join, out, *NIGHT)
+    nearjoin.run(*join, out, *NIGHT)
     shutil.rmtree(out)
     let_commands_differ()
     nearjoin.run(*join, out, "-k", 2)
