@@ -22,6 +22,11 @@ replaced its `.parquet` file, as it always did for a table.
 **Tests.** `test_nor_towards_a_command_that_still_waits` and `test_it_loses_only_to_a_later_command_that_commits_meanwhile`
 in `tests/e2e/outputs/test_retries.py`, and the last in `tests/python/test_iceberg_retries.py`. The simulator has no rerun without an id.
 
+**What that broke.** An independent test of the fix held a rerun at its marker's write while the first command ended. That
+published the raised turn and deleted the marker's folder, so the write failed, and the rerun began as a new job. It fell
+behind its own turn, and exited with 6 in 5 runs of 6. After such a fault it now goes on with the job, if that is published
+with its turn (`test_it_has_committed_if_the_first_command_publishes_its_turn`).
+
 **Cost.** A rerun writes a probe and a marker, and a commit without an id reads that. Work is repeated only in the two
 cases above.
 

@@ -437,8 +437,12 @@ std::optional<Admission> Draft(Store& store, Submission submission, Pool& store_
       Plan raised = earlier;
       raised.set_submitted_us(submission.submitted_us);
       const auto fault = FaultOf([&] { turn.Mark(raised, rivals); }, /*gives_up=*/true);
-      // A full disk must not stop a job that has reserved the room for its commit.
-      if (fault && !ledger.ReadOutcome(earlier)) throw Error(*fault);
+      // A full disk must not stop a job that has reserved the room for its commit. And its own process may
+      // have published it with this turn, and deleted the marker's folder.
+      if (fault && !ledger.ReadOutcome(earlier)) {
+        const auto published = OpenOutput(store, earlier, store_pool)->FindPublished();
+        if (!published || published->submitted_us() < submission.submitted_us) throw Error(*fault);
+      }
       return Admission{.plan = earlier};
     }
     // It can no longer replace the file, and nobody else would delete what it left beside that.

@@ -207,6 +207,19 @@ def test_it_loses_only_to_a_later_command_that_commits_meanwhile(nearjoin, join,
     assert (rerun.wait(60), k_of(out)) == ((0, 1) if rival == "earlier" else (SUPERSEDED, 2))
 
 
+def test_it_has_committed_if_the_first_command_publishes_its_turn(nearjoin, join, tmp_path):
+    command = [*join, tmp_path / "out.parquet", "-k", 1]
+    first = paused_after(nearjoin, A_PART, *command)
+    time.sleep(0.3)  # Commands that begin together may come in either order.
+    rerun = paused_after(nearjoin, THE_MARKER, *command)
+    first.send_signal(signal.SIGCONT)
+    assert first.wait(60) == 0
+    written = (tmp_path / "out.parquet").read_bytes()
+    rerun.send_signal(signal.SIGCONT)
+    assert rerun.wait(60) == 0
+    assert (tmp_path / "out.parquet").read_bytes() == written
+
+
 def test_it_goes_on_beside_the_job_of_another_partition(nearjoin, join, tmp_path):
     out = tmp_path / "out"
     killed_at(nearjoin, A_PART, *join, out, "--partition", "day=1")
