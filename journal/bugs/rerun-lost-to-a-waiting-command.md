@@ -19,8 +19,8 @@ replaced its `.parquet` file, as it always did for a table.
 | Look for the notes of waiting commands | They reach only one machine |
 | Let the waiting command go before the old turn | Two that wait would lose their own order |
 
-**Tests.** `test_nor_towards_a_command_that_still_waits` and `test_it_loses_only_to_a_later_command_that_commits_meanwhile`
-in `tests/e2e/outputs/test_retries.py`, and the last in `tests/python/test_iceberg_retries.py`. The simulator has no rerun without an id.
+**Tests.** The two `test_nor_towards_*` and `test_it_loses_only_to_a_later_command_that_commits_meanwhile` in
+`tests/e2e/outputs/test_retries.py`, and the last in `tests/python/test_iceberg_retries.py`. The simulator has no rerun without an id.
 
 **What that broke.** An independent test of the fix held a rerun at its marker's write while the first command ended. That
 published the raised turn and deleted the marker's folder, so the write failed, and the rerun began as a new job. It fell

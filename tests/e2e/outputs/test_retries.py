@@ -193,6 +193,23 @@ def test_nor_towards_a_command_that_still_waits(nearjoin, join, tmp_path, name, 
 
 
 @pytest.mark.parametrize("name", ["out", "out.parquet"])
+def test_nor_towards_one_that_waits_for_a_leader(nearjoin, start_cluster, join, tmp_path, name):
+    out = tmp_path / name
+    cluster = start_cluster(1, *SMALL)
+    killed_at(nearjoin, A_PART, *join, out, "-k", 1)
+    cluster.kill(cluster.coordinators[0])
+    waiting = nearjoin.start(
+        *join, out, "-k", 2, "--job-id", "night", "--cluster", cluster.file, "--patience", 100
+    )
+    assert "trying for up to" in waiting.stderr.readline()
+    waiting.send_signal(signal.SIGSTOP)
+    nearjoin.run(*join, out, "-k", 1)
+    cluster.restart(cluster.coordinators[0])
+    waiting.send_signal(signal.SIGCONT)
+    assert (waiting.wait(60), k_of(out)) == (SUPERSEDED, 1)
+
+
+@pytest.mark.parametrize("name", ["out", "out.parquet"])
 @pytest.mark.parametrize("rival", ["earlier", "later"])
 def test_it_loses_only_to_a_later_command_that_commits_meanwhile(nearjoin, join, tmp_path, name, rival):
     out = tmp_path / name
