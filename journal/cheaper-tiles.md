@@ -27,6 +27,17 @@ Page faults, the allocator and switches between threads are taken out of the oth
 **That is 1.17 times less CPU, so these changes miss the aim.** The second column's gains were within the noise of the other rows. The writing is left out of the sum, since it
 depends on whether the host had yet given the machine those pages. The third column also has the sample in one sweep, which is a separate change. No real embeddings were timed.
 
+These whole runs came last, in turn and on a steadier machine. The new program also has the elevator's [turns](order-of-work.md), so the 1.27x is not all from this entry.
+
+| **Measured** | Seconds | CPU seconds | Shipped, GB | Highest peak, MiB |
+|---|---|---|---|---|
+| The stand-in, before | 36.4, 36.4, 36.9 | 106, 106, 108 | 5.6 | 225 |
+| Now | 29.1, 29.0, 28.6 | 85, 84, 83 | 4.7 | 227 |
+| One process of eight threads with ample memory, before | 9.4, 8.9, 8.5 | 27.2, 26.1, 24.8 | | |
+| Now | 8.5, 7.8, 7.9 | 24.7, 22.7, 23.2 | | |
+
+Those threads shared three cores, so the slabs are untried where many threads run at once.
+
 ## The changes
 
 | Change | Why | Its own gain |
