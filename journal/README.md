@@ -139,6 +139,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The data path: change it in place, or build a second one?](data-path.md) †
 - [Dealing stripes from samples](deal-from-samples.md)
 - [Stripes as logs, and sweeps over them](sweeps.md)
+- [The order of work at a holder](order-of-work.md) (turns in place of ranks, and the tenth of the text job)
 - [What the new data path does not replace](what-stays.md)
 - [Inboxes: the queries travel while the base is read](inboxes.md) †
 - [Streaming past a small table](small-tables.md) †

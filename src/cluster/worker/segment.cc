@@ -5,6 +5,7 @@
 #include "exchange/plain_rows.h"
 #include "exchange/scratch_rows.h"
 #include "exchange/wire_rows.h"
+#include "store/page_cache.h"
 
 namespace nearjoin {
 
@@ -20,7 +21,9 @@ Segment::Segment(Scratch& scratch, std::span<const RowSlice> pieces, const Ragge
   }
   Pool this_thread;
   const Batch others = JoinSlices(pieces, this_thread, /*first_column=*/1);
-  auto file = std::make_unique<ScratchFile>(scratch, Caching::kUncached);
+  // A read that skips the cache waits behind the disk's write-back. One that does not pushes stripes out.
+  const bool is_cached = Pays("cached segment", PageCacheHolds(scratch.held_bytes()));
+  auto file = std::make_unique<ScratchFile>(scratch, is_cached ? Caching::kCached : Caching::kUncached);
   std::string bytes;
   for (size_t run = 0; run < runs.size(); ++run) {
     const std::span<const uint32_t> rows = runs[run];
