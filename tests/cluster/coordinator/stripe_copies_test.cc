@@ -366,6 +366,14 @@ TEST_F(EightHolders, OneThatReturnsCallsOffTheRepairsOfItsStripesOnce) {
   }
 }
 
+TEST_F(EightHolders, OneThatRestartsDuringTheFirstLoadTakesItsShareBack) {
+  placement_.Remove("w0");
+  placement_.Repair(1);
+  placement_.Add("w0", {}, 1.5);
+  placement_.Repair(1.5);
+  for (const Address& worker : workers_) EXPECT_THAT(StripesOf(placement_, worker), testing::SizeIs(2));
+}
+
 TEST(StripeCopies, AWholeQuarterOfSlowHoldersIsRelieved) {
   StripeCopies placement(LayoutOf(4, 1, 2), 0, 1);
   for (uint32_t stripe = 0; const char* worker : {"a", "b", "c", "slow"})
