@@ -305,7 +305,13 @@ void Scheduler::Relieve() {
   const size_t idle = std::ranges::count_if(crew_.members(), [&](const Address& worker) {
     return HeartbeatOf(worker).idle_share() > kUnderusedShare;
   });
-  are_most_idle_ = !is_store_busy && 2 * idle >= crew_.members().size();
+  // A second owner would only add to the lines of an elevator that the late blocks wait for.
+  const auto is_awaited = [&](const Address& worker) {
+    return !HeartbeatOf(worker).waits().empty() && HeartbeatOf(worker).idle_share() <= kUnderusedShare;
+  };
+  const bool awaits_elevator =
+      plan_.layout().has_elevator() && std::ranges::any_of(crew_.members(), is_awaited);
+  are_most_idle_ = !is_store_busy && !awaits_elevator && 2 * idle >= crew_.members().size();
   placement_->Relieve(board_, is_store_busy);
 }
 
