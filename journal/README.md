@@ -184,6 +184,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Scoring while workers are lost](scoring-through-losses.md) †
 - [Workers that live for seconds](churn.md) (and every fault against the ideal)
 - [One rule for further copies of stripes](relief.md)
+- [Remedies that wait until they pay](pauses-and-hold-ups.md)
 
 ## Checking the promises
 

@@ -1,4 +1,4 @@
-# One rule for further copies of stripes
+# One rule for further copies of stripes (overruled in part by [remedies that wait until they pay](pauses-and-hold-ups.md))
 
 ## The problem
 

@@ -1,0 +1,16 @@
+# A pause of a few seconds cost as much as a death
+
+**Found by** a run on 120 machines, and by independent tests of faults.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Pauses of 0.4% of the capacity had 3,214 tasks redone | Any silence of 2 s was a loss, whatever the repair would cost | The leader waits for as long as the repair would take |
+| A worker that returned, or sat out for seconds, had its blocks done again | It was discharged like a dead one | It keeps its blocks, and serves its rows |
+| Two early restarts among four workers doubled the elevators' reading | They counted as churn, which left each worker two blocks and faded only as blocks ended | Only losses of blocks count, they fade with time, and an elevator keeps all its blocks |
+| Restarts during the reading left a third more copies | The survivors and the newcomer all loaded its stripes | The newcomer takes the repairs over |
+
+**Tests.** `tests/e2e/failures/test_brief_absences.py`, `ShortPausesCostTheTextJobLittleMoreThanTheirLength` in the simulator, and
+`LongBlocksTest` with its neighbours in `tests/cluster/coordinator/`.
+
+**Cost.** A worker that dies without closing its connection is replaced up to 8 s later among 256 workers, and up to 17 s among 1,000.
+[The design](../pauses-and-hold-ups.md) has the measurements.
