@@ -15,10 +15,11 @@ Both remedies were safe, and neither asked what it cost. A silence of 2 s was a 
 |---|---|
 | At most five silence limits in all, and none after a closed connection | A real death costs at most 8 s more among 256 workers |
 | Waits that end in a loss may take a 16th of the job's time | Short jobs hardly wait, and deaths one after another do not add up |
+| A worker's earlier silences are taken off its wait, and repaid by half of the time in which it is heard | Without that, one that ran for 0.2 s in every 3.7 held a real job of 7 s for 62 s. A like job now takes 14 s |
 | 2 s more where the base is on scratch | Any loss then has every holder load more of it again |
 | No task grows late meanwhile, and no link is blamed | Its peers all report it, and their sum would put it out on its return |
 | One that returns after its loss gets back the blocks where it is ahead, and repairs of its stripes are called off, once | A worker that keeps leaving must not keep a repair from ending |
-| One that sits out for the store or its CPU serves its rows, and keeps its blocks for their usual time | No chunk is read again for it |
+| One that sits out for the store serves its rows, and keeps its blocks for their usual time | No chunk is read again for it |
 
 **A holder is relieved once the others have idled for as long as a copy takes** (`hold_ups.h`). Only idleness beyond its own, and beyond a fifth, counts, and only while the oldest blocks wait for it.
 Its queue must outlast four copies at the pace at which it has shrunk. Its longest lines then get one copy each, on the idlest workers. Holders predict no tile's cost any more.
@@ -42,6 +43,7 @@ The pauses' row is the first rule's own gain, since no copy is ordered in it. Th
 | Bear a quarter, and wait for two copies' time | Undisturbed, 450 s and 2 copies | Not kept |
 | Price a copy by its measured load alone, and ask that the queue outlast one | With free links, eight equal workers ordered 28 copies in the last seconds | The plan's price is the least, and the queue must outlast four: 3 copies |
 | Delete the raising of predicted loads for a holder that lacks CPU time | An exact job of 21 s took 25.6 s with a throttled holder, against 22.5 s in 0.4.0. Evidence takes 6 s to gather | That rule stays |
+| Let a worker that sits out for its CPU serve its rows | With 2% of a core, a real job took 28 to 41 s, against 10 to 12: every stripe was gathered from its products | Removed |
 | Remember slow holders from pass to pass | A tenfold slow worker still cost 1.6 times | Removed |
 | Give late blocks a second owner while most workers idle | With stops as idleness, the slow holder had 169 blocks done twice, in 561 s | Not while an elevator is busy with them: none, in 571 s |
 

@@ -5,9 +5,12 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | Pauses of 0.4% of the capacity had 3,214 tasks redone | Any silence of 2 s was a loss, whatever the repair would cost | The leader waits for as long as the repair would take |
-| A worker that returned, or sat out for seconds, had its blocks done again | It was discharged like a dead one | It keeps its blocks, and serves its rows |
+| A worker that returned, or lacked the store for seconds, had its blocks done again | It was discharged like a dead one | It keeps its blocks |
 | Two early restarts among four workers doubled the elevators' reading | They counted as churn, which left each worker two blocks and faded only as blocks ended | Only losses of blocks count, they fade with time, and an elevator keeps all its blocks |
 | Restarts during the reading left a third more copies | The survivors and the newcomer all loaded its stripes | The newcomer takes the repairs over |
+
+**A bug of the fix.** An independent test found that a worker that kept pausing set the job's pace, since only waits that ended in a loss
+were charged. Its earlier silences now count against it (`AWorkerThatKeepsPausingIsSoonLost`).
 
 **Tests.** `tests/e2e/failures/test_brief_absences.py`, `ShortPausesCostTheTextJobLittleMoreThanTheirLength` in the simulator, and
 `LongBlocksTest` with its neighbours in `tests/cluster/coordinator/`.

@@ -231,7 +231,7 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
 bool Crew::CanStillServe(const Address& worker) const {
   const Heartbeat& says = HeartbeatOf(worker);
   return members_.contains(worker) && !records_.at(worker).is_barred && !says.draining() &&
-         health_.CanServe(worker) &&
+         health_.LacksOnlyTheStore(worker) &&
          (says.products_size() + says.ready_stripes_size() > 0 || LoadsWithoutStore(worker));
 }
 

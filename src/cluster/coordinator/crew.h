@@ -1,7 +1,6 @@
 // Decides which workers take part in one job. A living worker that the job is given is one of these:
 //
-// - A member gets tasks and stripes. One that lacks only the store or CPU time gets no new tasks, but still
-//   serves its rows.
+// - A member gets tasks and stripes. One that lacks only the store gets no tasks, but still serves its rows.
 // - A spare is sound, but the plan needs no more members.
 // - An ailing worker stands by for as long as Health says, and keeps what it holds for its return.
 // - A barred worker is out until it restarts. It is too small, is draining, or has met a lasting error.

@@ -44,8 +44,7 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
     cores.emplace_back(says.has_cores() ? says.cores().measure()
                        : is_left_out    ? 1
                                         : INFINITY,
-                       !says.cores().complaint().empty(), says.cores().complaint(),
-                       /*can_serve=*/true);
+                       !says.cores().complaint().empty(), says.cores().complaint());
   }
   // The workers of other jobs are like this one's spares, which have yet to try it.
   for (Symptoms symptoms : {restarts, store, scratch, BrokenLinks(patients, now)}) {
@@ -75,16 +74,16 @@ void Health::Judge(const std::vector<Patient>& patients, const Symptoms& symptom
   const auto usual = worst_first.begin() + static_cast<ptrdiff_t>(FewOf(symptoms.size()));
   std::ranges::nth_element(worst_first, usual, std::greater(), &Symptom::measure);
   for (size_t index = 0; index < patients.size(); ++index) {
-    const auto& [measure, is_unbearable, complaint, can_serve] = symptoms[index];
+    const auto& [measure, is_unbearable, complaint, is_of_store] = symptoms[index];
     if (!is_unbearable || measure <= kFarWorse * usual->measure) continue;
     Record& record = records_.at(patients[index].address);
     record.cause = complaint;
     if (record.out_until <= reviewed_at_) {
       record.out_until = now + first_seconds * std::exp2(record.strikes++);
       record.struck_at = now;
-      record.can_serve = true;
+      record.lacks_only_the_store = true;
     }
-    record.can_serve &= can_serve;
+    record.lacks_only_the_store &= is_of_store;
     record.out_until = std::max(record.out_until, now + kPingSeconds);
   }
 }

@@ -37,8 +37,8 @@ class Health {
   std::map<Address, std::string> Review(const std::vector<Patient>& patients, size_t fleet, double now,
                                         bool store_works);
 
-  // Of a worker that sits out: it lacks only the store or CPU time.
-  bool CanServe(const Address& worker) const { return records_.at(worker).can_serve; }
+  // Of a worker that sits out.
+  bool LacksOnlyTheStore(const Address& worker) const { return records_.at(worker).lacks_only_the_store; }
   // It is one end of a broken link, so it should find out whom else it reaches.
   bool HasBrokenLink(const Address& worker) const { return link_ends_.contains(worker); }
 
@@ -50,7 +50,7 @@ class Health {
     double struck_at = 0;
     double out_until = 0;
     std::string cause;
-    bool can_serve = false;
+    bool lacks_only_the_store = false;
     uint32_t broken_links = 0;  // So far.
     double cut_off_until = 0;   // Until then, any broken link is laid to it at once.
   };
@@ -59,7 +59,7 @@ class Health {
     double measure = 0;
     bool is_unbearable = false;
     std::string_view complaint;
-    bool can_serve = false;
+    bool is_of_store = false;
   };
   using Symptoms = std::vector<Symptom>;  // By patient, and then for any others to compare with.
 

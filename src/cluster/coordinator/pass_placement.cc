@@ -105,9 +105,7 @@ void PassPlacement::Relieve(const TaskBoard& board, bool is_store_busy) {
     const Slowness& cores = (holders[worker] = &job_.crew.HeartbeatOf(worker))->cores();
     outlook.workers[worker] = {hold_ups_.IdleShareOf(worker), std::max(cores.measure(), 1.0),
                                !cores.complaint().empty()};
-    const bool is_unheard =
-        now - job_.roster.members().at(worker).heard_at > kPingSeconds + job_.roster.HeartbeatSeconds();
-    if (is_unheard || copies_->AwaitsHelp(worker, now)) hold_ups_.Excuse(worker);
+    if (copies_->AwaitsHelp(worker, now)) hold_ups_.Excuse(worker);
   }
   if (const auto standstill = hold_ups_.NameStandstill(holders, now)) job_.note(*standstill);
   if (is_excused) hold_ups_.ExcuseAll(now);

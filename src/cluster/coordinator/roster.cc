@@ -41,8 +41,10 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   const bool same_process = member.latest.incarnation() == heartbeat.incarnation();
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
   if (!same_process) member.unanswered_pings = 0;
-  // A silence that cost the worker its place was a fault of its own, and says nothing about the others.
-  if (same_process && member.alive) patience_.NoteAnswerAfter(member.silent_for, now);
+  // A silence that only its grace has covered, or that cost the worker its place, was a fault of its own, and
+  // says nothing about the others.
+  if (same_process && member.alive && IsInTouch(worker, member, member.silent_for))
+    patience_.NoteAnswerAfter(member.silent_for, now);
   member.silent_for = 0;
   member.heard_at = now;
   if (now >= member.ping_at) {

@@ -269,10 +269,12 @@ void Scheduler::AwaitAbsent() {
   double silence = 0;
   for (const Address& worker : crew_.members()) {
     const double seconds = roster_.SuspectedFor(worker);
-    if (seconds > 0) silence = std::max(silence, seconds + roster_.SilenceLimit());
+    const double whole = seconds > 0 ? seconds + roster_.SilenceLimit() : 0;
+    grace_.NoteSilence(worker, whole, now);
+    if (seconds > 0 && seconds <= grace_.ForWorker(worker, now)) silence = std::max(silence, whole);
     for (const uint32_t step : board_.active()) {
-      board_.LeasesOf(step).SetAbsent(
-          worker, seconds > 0 && !StepAt(plan_, step).reads_input() && seconds > grace_.ForTasks(step, now));
+      board_.LeasesOf(step).SetAbsent(worker, seconds > 0 && !StepAt(plan_, step).reads_input() &&
+                                                  seconds > grace_.ForTasks(worker, step, now));
     }
   }
   if (silence > 0) {
@@ -281,7 +283,7 @@ void Scheduler::AwaitAbsent() {
   }
   for (const auto& [worker, since] : only_serves_since_) {
     for (const TaskId task : board_.TasksOf(worker)) {
-      if (now - since >= grace_.ForTasks(task.step, now))
+      if (now - since >= grace_.ForTasks(worker, task.step, now))
         board_.LeasesOf(task.step).Release(worker, task.index);
     }
   }

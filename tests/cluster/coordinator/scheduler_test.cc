@@ -289,6 +289,18 @@ TEST_F(LongBlocksTest, APauseThatIsShorterThanItsRepairCostsNoTask) {
   EXPECT_EQ(scheduler->Status().report().counters().workers_lost(), 0);
 }
 
+TEST_F(LongBlocksTest, AWorkerThatKeepsPausingIsSoonLost) {
+  const Address flapping = WhoHas({kScoring, 0}).at(0);
+  for (int pause = 0; pause < 3; ++pause) {
+    auto heartbeat = says.extract(flapping);
+    Pass(3.5);
+    says.insert(std::move(heartbeat));
+    Pass(0.2);
+    EXPECT_TRUE(pause > 0 || scheduler->Status().report().counters().workers_lost() == 0);
+  }
+  EXPECT_GT(scheduler->Status().report().counters().workers_lost(), 0);
+}
+
 TEST_F(LongBlocksTest, WaitsThatEndInALossHaveABudget) {
   const Heartbeat fresh = says["a"];
   const double start = runtime.Now();
@@ -484,16 +496,6 @@ TEST_F(KeeperWithoutStoreTest, ItsRowsAreGivenUpIfTheyArriveDamaged) {
   says[keeper == "a" ? "b" : "a"].add_garbled(keeper);
   Beat();
   EXPECT_FALSE(Routes().TakesPart(keeper));
-}
-
-TEST_F(SchedulerTest, AWorkerThatSitsOutForItsCpuStillServesItsRows) {
-  ReadQueries();
-  const Address keeper = *Routes().KeeperOf(kReading, 0);
-  for (auto& [worker, heartbeat] : says) heartbeat.mutable_cores()->set_measure(worker == keeper ? 10 : 1);
-  says[keeper].mutable_cores()->set_complaint("slow");
-  Beat();
-  EXPECT_TRUE(OrdersFor(keeper).only_serves());
-  EXPECT_THAT(Routes().KeeperOf(kReading, 0), testing::Pointee(keeper));
 }
 
 TEST_F(SchedulerTest, AHomeWithoutTheStoreKeepsItsStripeUnlessItsCacheLacksAPart) {

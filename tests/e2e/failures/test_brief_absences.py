@@ -54,10 +54,12 @@ def test_two_early_restarts_add_little_reading(start_cluster, text_join, tmp_pat
         cluster = small_workers(start_cluster, tmp_path / "scratch", "200M")
         submit(cluster, *text_join, "--out", tmp_path / name)
         status_when(cluster, lambda status: status["state"] == "running")
-        for worker in cluster.workers[:restarts]:
+        # Asking for the status may take so long on a busy machine that the next restart is not early.
+        log = cluster.folder / "coordinator-0" / "node.log"
+        for number, worker in enumerate(cluster.workers[:restarts]):
             # The system shares out CPU time by sessions, and the others each have their own.
             restart_with(cluster, worker, launcher=["setsid"])
-            wait_until(lambda: all(each["alive"] for each in cluster.status()["workers"]))
+            wait_until(lambda number=number: log.read_text().count("is back") > number)
         committed(cluster)
         return sum(psutil.Process(worker["pid"]).io_counters().read_chars for worker in cluster.workers)
 
