@@ -65,7 +65,7 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
     loaders_.try_emplace(holding.stripe(), loading_, intake_, holding, std::move(kept[holding.stripe()]),
                          [this] {
                            // Tiles that waited for the stripe to be built were not running meanwhile.
-                           lap_start_ = idle_since_ = context_.runtime.Now();
+                           lap_start_ = idle_since_ = account_.ready_at = context_.runtime.Now();
                            context_.report_now();
                            ClaimMore();
                          });
@@ -240,7 +240,8 @@ bool Holder::Serve(const Elevator::Line& line) {
   const Ticket& first = *line.tickets.begin();
   // Their own holder begins at the other end.
   if (first.standing == TileKey::SPARE) return Claim({*line.tickets.rbegin()});
-  account_.longest_wait = std::max(account_.longest_wait, context_.runtime.Now() - first.offered_at);
+  account_.longest_wait =
+      std::max(account_.longest_wait, context_.runtime.Now() - std::max(first.offered_at, account_.ready_at));
   if (!first.is_parked) return Claim({first});
   // The plan has room for the queries of one span, and joining copies them.
   const auto& probing = loading_.relay.broadcasts().probing;

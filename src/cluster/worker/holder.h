@@ -68,7 +68,8 @@ class Holder : public Duty {
     double inbox_seconds = 0;
     uint64_t claimed_tiles = 0;
     uint64_t late_tiles = 0;  // They came after their claims had lapsed.
-    double longest_wait = 0;  // Of a tile that was due.
+    double longest_wait = 0;  // Of a tile, since it came or the latest stripe became ready.
+    double ready_at = 0;
   };
 
   struct Claimed {
