@@ -139,7 +139,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The data path: change it in place, or build a second one?](data-path.md) †
 - [Dealing stripes from samples](deal-from-samples.md)
 - [Stripes as logs, and sweeps over them](sweeps.md)
-- [The order of work at a holder](order-of-work.md) (turns in place of ranks, and the tenth of the text job)
+- [The order of work at a holder](order-of-work.md) (what workers waited for, and turns in place of ranks)
+- [A tenth of the text job](tenth-of-the-text-job.md) (on 120 machines, before and after)
 - [What the new data path does not replace](what-stays.md)
 - [Inboxes: the queries travel while the base is read](inboxes.md) †
 - [Streaming past a small table](small-tables.md) †
