@@ -62,7 +62,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: the sieve's roofline, and what made a visit cheaper](approx-entering-lists.md)
 - [APPROX: zones of lists](approx-zones.md) †
 - [APPROX on text, and at the full size](text-at-full-size.md)
-- [Blocks with thousands of tiles](thousands-of-tiles.md)
+- [Blocks with thousands of tiles](thousands-of-tiles.md) †
 - [Cheaper tiles](cheaper-tiles.md) (the inbox, the allocator, and the price of a visit)
 - [APPROX: a dense tile on local axes lost to the sieve](dense-tile.md)
 - [APPROX: the rule from a quarter](rule-from-a-quarter.md) †

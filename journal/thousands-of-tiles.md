@@ -1,4 +1,4 @@
-# Blocks with thousands of tiles
+# Blocks with thousands of tiles (overruled in part by [turns](order-of-work.md))
 
 Times are from seven virtual cores of a Xeon, under a load of 40 to 70 on 32. *Text* is [`generate --text-like`](text-like-data.md) in 256 dims, at k = 20. Only the change for chains alters rows.
 

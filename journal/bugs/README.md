@@ -222,6 +222,7 @@ Separate rules and timers disagreed. See [the model of health](../health-model.m
 - [A claimed tile waited behind the build of a stripe](claimed-tile-behind-a-build.md)
 - [A pause of a few seconds cost as much as a death](a-pause-cost-as-much-as-a-death.md)
 - [Relief copied stripes in a sound and busy fleet](copies-without-a-fault.md)
+- [Workers idled for half of a text join, and an elevator could starve a stripe](idle-workers-on-text.md)
 - [A few bad workers failed a sound job, since the others were not counted](few-bad-workers-seemed-many.md)
 - [A job at fault waited for ever once a quarter of its workers was lost](error-without-a-second-witness.md)
 - [A job hung for one bad worker in four, beside one that its plan left out](left-out-worker-was-not-used.md)
