@@ -23,23 +23,23 @@ Eight workers of 400M on each of those machines, 960 in all, committed the test 
 
 ## Before and after, on one fleet
 
-*Before* is `c664a221`, which works in the order of 0.4.0. *After* is `9aea0ef1` less its rebase, and `cdf4c83b` for the pauses. The first three runs' programs also logged each stop and search, the first two to a file. Both plans have 1,320 stripes.
+*Before* is `c664a221`, which works in the order of 0.4.0. *After* is `9aea0ef1` but for a dozen lines, and `cdf4c83b` for the pauses. Only that last has inboxes that may use the page cache. The first two runs also logged each stop and search. Both plans have 1,320 stripes.
 
 | Run | Seconds | Scoring, s | Shipped, GB | Stripes reloaded | Tasks redone | Tiles redone |
 |---|---|---|---|---|---|---|
 | Before | 479 | 273 | 641 | 389 | 44 | 26 |
 | **After** | **391** | **191** | 492 | 48 | 33 | 0 |
-| After: 30 workers cut off at 263 s, and the leader killed 12 s later | 486 | 292 | 467 | 416 | 328 | 0 |
-@PAUSED@
+| After: 30 workers cut off at 258 s, and the leader killed 12 s later | 486 | 292 | 467 | 416 | 328 | 0 |
+| After: from 130 s on, one worker paused for 6 s in every 13 | 415 | 214 | 498 | 30 | 46 | 0 |
 
-@DIGEST@ The third passed `verify`: all ranks once, true scores, and a recall of 0.963 on 1,000 queries. No worker sat out. In the second, no worker's memory passed 717 MiB.
+All four have the digest `5d6a3a92a7da0fd4`. The third passed `verify`: all ranks once, true scores, and a recall of 0.963 on 1,000 queries. No worker sat out. In the second, no worker's memory passed 717 MiB.
 
 | Target | Result |
 |---|---|
 | Scoring in 150 s | **Missed:** 191, which is 1.43 times as quick as before |
 | Under 40 copies with no fault | **Missed:** 48 |
 | A quarter lost costs at most 1.3 times | 1.24 times |
-@TARGET@
+| Pauses make scoring at most 1.1 times as long | **Just missed:** 1.12 times, and no worker was called lost. It was 1.43 |
 
 No run shows what each change gains alone here. The larger inbox and the fewer copies together save the 149 GB.
 
