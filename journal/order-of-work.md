@@ -59,6 +59,30 @@ A turn serves only the blocks that were known when it began, so new blocks at a 
 
 **So turns make no fewer stops.** A holder that is ahead still goes round for each trickle of tiles: up to 1,408 stops on the tenth, where the slowest made 165. On a machine of its own that costs no time. Workers that share cores or a disk pay for it.
 
+## All changes together, against 0.4.0
+
+These are seconds on 32 idle cores, three runs each in turn, of `8bcabce4` and of nearly `236cd527`. Every job's digest is the same under both. *Sentences* are real embeddings, 50k x 284k x 384, and the rest is generated.
+
+| Job | 0.4.0 | Now | Ratio of the medians |
+|---|---|---|---|
+| **Text, 600k x 6M, 24 workers of 450 MiB** | 34.4, 30.5, 27.2 | 23.9, 14.4, 14.9 | **0.49** |
+| The same with 2 GiB each | 12.2, 12.3, 12.3 | 11.8, 11.1, 11.9 | 0.96 |
+| Clusters, 400k x 4M, 24 workers of 450 MiB | 6.1, 6.3, 6.3 | 6.4, 5.9, 6.2 | 0.99 |
+| The same with 2 GiB each | 5.2, 5.4, 5.6 | 5.5, 5.2, 5.6 | 1.02 |
+| [The stand-in](cheaper-tiles.md), text | 16.4, 15.8, 17.3 | 11.9, 11.8, 11.8 | 0.72 |
+| Its CPU seconds | 173, 165, 177 | 138, 137, 136 | 0.79 |
+| The stand-in, clusters | 7.0, 6.9, 6.8 | 6.4, 6.5, 6.4 | 0.93 |
+| Sentences, APPROX, 4 workers of 250 MiB | 3.0, 3.2, 3.5 | 2.7, 2.5, 2.8 | 0.82 |
+| Sentences, APPROX, one process | 0.96, 0.95, 1.02 | 0.88, 0.94, 0.95 | 0.98 |
+| Sentences, EXACT, one process | 2.8, 2.8, 3.0 | 2.5, 2.4, 2.7 | 0.90 |
+| Text, APPROX, one process | 5.9, 5.3, 5.7 | 5.3, 4.9, 5.6 | 0.92 |
+| Clusters, APPROX, one process | 4.3, 3.2, 3.2 | 3.1, 3.0, 3.3 | 0.98 |
+| EXACT, 320k x 4M x 64, one process | 5.7, 5.1, 5.4 | 5.2, 4.7, 5.2 | 0.95 |
+| The same on 8 workers of 4 threads | 5.8, 6.3, 7.1 | 6.3, 5.8, 6.4 | 1.00 |
+| 1k x 10k | 0.10, 0.12, 0.12 | 0.09, 0.09, 0.11 | 0.77 |
+
+The first row meets its target of 1.6 times by the medians, but not in its first run. The stand-in's 1.27 times less CPU **misses** its target of 1.5. The other jobs of `make bench` were not timed.
+
 ## The counts
 
 At the end of a job, each worker that made stops logs their number and seconds, its parked and claimed tiles, the seconds of reading its inbox, and the longest wait of a tile.
