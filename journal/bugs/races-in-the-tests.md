@@ -19,3 +19,8 @@ for 0.15 s, which makes a tile long enough on any CPU. `TrailTest` holds the rul
 
 `ABucketThatSwallowsCallsTakesFewThreadsAndHoldsUpNoOther` allowed 100 threads, but the rule allows them by the time that has passed. At a load of 800 the loop took
 199 s and used 247, which is within the rule. The test now holds the count to the rule for the time that it took, which is 33 for one second.
+
+## A late answer from the test before
+
+`AnOutageThatHasEndedCountsOnlyAsOneDeadline` failed once in a full run, with a deadline of 0.86 s in place of 0.05. The test before it leaves calls behind, and one answered
+after the next had begun, so the process learned to wait longer. Delaying one such call by 175 ms repeats the failure. That test now ends only once all its calls have answered.

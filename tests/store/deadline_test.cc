@@ -39,16 +39,22 @@ TEST_F(DeadlineTest, ACallThatWasGivenUpCannotTouchItsCallersMemory) {
 
 TEST_F(DeadlineTest, AStoreThatIsAlwaysLateIsWaitedForInTheEnd) {
   SetDeadlines(Deadlines::kOnAll, 0.05);
-  const auto answers = [] {
+  const uint64_t late_before = deadline::LateAnswers();
+  const auto calls = std::make_shared<std::atomic<uint64_t>>();
+  const auto answers = [&] {
     try {
-      return WithDeadline("s3://slow/file",
-                          [] { return std::this_thread::sleep_for(std::chrono::milliseconds(200)), true; });
+      return WithDeadline("s3://slow/file", [calls] {
+        ++*calls;
+        return std::this_thread::sleep_for(std::chrono::milliseconds(200)), true;
+      });
     } catch (const Error&) {
       return false;
     }
   };
   int tries = 1;
   while (!answers()) ASSERT_LT(++tries, 16);
+  // The whole process learns from a late answer, so none may be left for the next test.
+  while (deadline::LateAnswers() - late_before + 1 < *calls) std::this_thread::yield();
 }
 
 TEST_F(DeadlineTest, AnOutageThatHasEndedCountsOnlyAsOneDeadline) {
