@@ -50,3 +50,17 @@ the third. Another attempt must tell a repeat from a new job by its inputs, and 
 | Keep notes in the home for good | Where `/home` or `/scratch` is a link, each job would cost an inode of a small quota |
 
 The open bugs are in `tests/known_issues/test_committed_job_and_switched_link.py` and `test_switched_link.py`.
+
+## What the remaining fix caused
+
+A second independent test found these, after a switch during a job. All are open, and all but the last are new.
+
+| How it shows | Cause |
+|---|---|
+| The old file is made anew, and the link returns. An earlier job then replaces or supersedes the id's next result | The plan stays at the old file, and keeps its turn |
+| Polars cannot read the old file's folder, and `clean` deletes nothing | The same plan |
+| Ctrl-C during the commit waits for 31 s and ends with 4. A like command that names the old file ends with 4 | The commit there is refused as a passing fault, and its marker is gone |
+| A command without an id supersedes itself, if the link leaves and returns | Not traced |
+
+The fix stays, since without it every switch during a job replaces the old file. Forgetting the plan would end the first two, but a repeat
+after a switch back would then replace a later result. `test_link_switched_during_a_job.py` has the first two, and the others have no test.
