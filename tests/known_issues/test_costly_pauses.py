@@ -1,8 +1,9 @@
-"""The leader's waits for silent workers have a budget for each, but none for all together."""
+"""Pauses that cost a job on scratch more than their length."""
 
 import itertools
 import time
 
+import psutil
 from open_bugs import (
     NIGHT,
     await_workers,
@@ -35,3 +36,25 @@ def test_a_job_does_not_wait_for_one_worker_after_another(start_cluster, tmp_pat
         time.sleep(0 if trigger else 0.2)
     status = job_status(cluster)
     assert status["workers_lost"] > 0 or has_ended(status)
+
+
+@known_issue("elevators that are ahead stop for every trickle of tiles", strict=False)
+def test_a_short_pause_adds_little_to_the_reading(start_cluster, tmp_path_factory, tmp_path, trigger):
+    def bytes_read(name, pause_seconds):
+        room = ["--memory", "200M", "--scratch", tmp_path, "--scratch-size", "700M"]
+        cluster = start_cluster(8, "--threads", 1, *room)
+        await_workers(cluster)
+        method = ["--approx", "-k", 10, "--calibrate-on", "quarter"]
+        submit(cluster, "join", *tables, *method, "--out", tmp_path / name, *NIGHT)
+        status_after(cluster, has_scored(0.4), seconds=120)
+        cluster.pause(cluster.workers[3])
+        time.sleep(pause_seconds)
+        cluster.resume(cluster.workers[3])
+        assert status_after(cluster, seconds=120)["state"] == "committed"
+        return sum(psutil.Process(worker["pid"]).io_counters().read_chars for worker in cluster.workers)
+
+    with setting_up():
+        sizes = ["--base-rows", "600k", "--query-rows", "120k", "--dims", 256, "--clusters", 64]
+        tables = generated_tables(tmp_path_factory, "--text-like", *sizes)
+        calm, paused = bytes_read("calm", 0), bytes_read("paused", 3 if trigger else 0)
+    assert paused < 4 / 3 * calm
