@@ -46,3 +46,5 @@ A test that wakes takes its core from the idle class at once, so the tests with 
 reported only after the tests. `build/lint.log` shows it sooner. In return, a run now shows the failures of all stages.
 
 On two cores the checks would need about 170 minutes, and no order of them helps.
+
+**Measured afterwards.** A whole run took 37.6 minutes and 246 core-minutes on 8 cores, with the environment and most of the first build in place, and some other load. From a fresh clone that projects to about 48.
