@@ -59,4 +59,4 @@ Restarts during the reading cost 1.3 to 1.6 times, since the survivors took the 
 5. The sources grew by about 350 lines, since the waits are new and only the forecasts of queues went.
 6. **A regression, found by an independent test:** four workers that pause in turn for 3.5 s each hold a job for 42 to 70 s, against 21 to 28 before and 8 undisturbed. In passes it ended only once the pauses did.
    Each worker repays its debt before its next pause, and only waits that end in a loss use the job's budget. All waits should. `tests/known_issues/test_costly_pauses.py` shows it.
-7. One pause of 3 s among eight workers repeats no work, but made them read 1.39 times as much on a busy machine, where a third more is allowed. The others [keep stopping for trickles](order-of-work.md#what-failed-or-was-not-built) meanwhile. The same test file shows it.
+7. One pause of 3 s among eight workers repeats no work, but made them read 1.39 times as much on a busy machine and 1.5 to 1.7 times on a quiet one, where a third more is allowed. The others [keep stopping for trickles](order-of-work.md#what-failed-or-was-not-built) meanwhile. The same test file shows it.

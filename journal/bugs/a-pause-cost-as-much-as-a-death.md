@@ -17,3 +17,5 @@ were charged. Its earlier silences now count against it (`AWorkerThatKeepsPausin
 
 **Cost.** A worker that dies without closing its connection is replaced up to 8 s later among 256 workers, and up to 17 s among 1,000.
 [The design](../pauses-and-hold-ups.md) has the measurements.
+
+**Still open.** A pause repeats no work, but the other holders read more meanwhile, and pauses in turn set a job's pace: `tests/known_issues/test_costly_pauses.py`.
